@@ -1,7 +1,6 @@
 package channel
 
 import (
-	"harborlane.example/spliced/internal/bolt3"
 	"harborlane.example/spliced/internal/channel/commitments"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/onchain"
@@ -83,7 +82,7 @@ func (c *Channel) Share(all *onchain.Sharers) {
 		}
 	}
 	if claims > 0 {
-		all.Weight += weight + risk.BatchWeight + bolt3.KeyInputWeight + ln.Weight(claims)*risk.BatchedWeight
+		all.Weight += weight + onchain.ClaimsWeight(claims)
 		all.Coins += coins
 	}
 }

@@ -34,7 +34,7 @@ type Env struct {
 	// LostForwards and Timeouts are for onchain.Config.
 	LostForwards func() []onchain.LostForward
 	Timeouts     func() []onchain.Timeout
-	// Sharers adds up the Share of every other channel. Only a light phone has it.
+	// Sharers adds up the Share of every other channel. Only a node with no reserve has it.
 	Sharers func(*Channel) onchain.Sharers
 	// FromSeed says that the node was restored from its seed.
 	FromSeed bool

@@ -30,7 +30,7 @@ func (t *turn) claimHTLCs(p purse, spends []spend) (kept []spend) {
 	if !t.borrows(q) || t.offered[q.id] {
 		return nil
 	}
-	ranked := t.rank(spends)
+	ranked := t.rank(spends, t.shown(q))
 	if len(ranked) > 0 {
 		q.least = t.quoteBatch(p, ranked[:1]).weight
 	}
@@ -81,13 +81,16 @@ const leaveOutAhead = 6
 // rank returns the spends that cannot be mined without a coin, the most valuable first. It returns none while the batch should stay
 // whole: coins that go on a few claims during a brief spike could have paid for all of them after it. Claims that are
 // prepaid need no coin after the spike, so they need not wait.
-func (t *turn) rank(spends []spend) []spend {
-	urgent := func(s spend) bool { return t.lostAfter(s)-t.Height <= leaveOutAhead }
+func (t *turn) rank(spends []spend, market ln.FeeRate) []spend {
+	urgent := func(s spend) bool {
+		left := t.lostAfter(s) - t.Height
+		return left <= leaveOutAhead || t.MaySleep && s.Terms.Windowed && !s.Terms.Offered && left <= claimGap
+	}
 	if !slices.ContainsFunc(spends, urgent) && slices.ContainsFunc(spends, func(s spend) bool { return t.prepaidFee(s) == 0 }) {
 		return nil
 	}
 	ranked := slices.DeleteFunc(slices.Clone(spends), func(s spend) bool {
-		return t.prepaidFee(s) >= t.FeeRate.Fee(bolt3.TxBaseWeight+s.weight())
+		return t.prepaidFee(s) >= market.Fee(bolt3.TxBaseWeight+s.weight())
 	})
 	slices.SortStableFunc(ranked, t.byValue)
 	return ranked
@@ -131,6 +134,7 @@ func (t *turn) largestPart(whole quote, ranked []spend, f funds) (part quote, fo
 	if last := t.state.Bids[whole.id]; last.Claims > 0 && t.Height > last.Height { // a block has passed it over, so our estimate may be low
 		rate = min(t.raise(whole, whole.weightWith(coins)).Rate, 2*rate)
 	}
+	rate = max(rate, t.shown(whole))
 	q, replaces := t.quoteBatch(whole.id.Purse, nil), false
 	var saved ln.Sat
 	for _, s := range ranked {

@@ -23,11 +23,7 @@ type spend struct {
 func (t *turn) claim() {
 	var presigned []spend
 	var priced []purse // of those that the market has priced out, perhaps only for a moment
-	for i := range t.state.Outputs {
-		o := &t.state.Outputs[i]
-		if o.SpentAt != 0 {
-			continue
-		}
+	for _, o := range t.unspent() {
 		p := t.path(o)
 		if p == nil {
 			continue
@@ -91,6 +87,19 @@ func (t *turn) claim() {
 		t.claimWithAnchor(slices.MaxFunc(unpaid, func(a, b spend) int { return cmp.Compare(a.Amount, b.Amount) }))
 	}
 	t.forgetBids(func(p purse) bool { return p.Use != forAnchor && !slices.Contains(kept, p) })
+}
+
+// unspent lists the outputs to claim. A phone's run may end before all have been sent, so its largest come first.
+func (t *turn) unspent() (all []*output) {
+	for i := range t.state.Outputs {
+		if o := &t.state.Outputs[i]; o.SpentAt == 0 {
+			all = append(all, o)
+		}
+	}
+	if t.MaySleep {
+		slices.SortStableFunc(all, func(a, b *output) int { return cmp.Compare(b.Amount, a.Amount) })
+	}
+	return all
 }
 
 // onlyReveals reports whether a claim that can pay that fee would give the payer its proof of payment, and probably bring us

@@ -7,7 +7,9 @@ import (
 
 	"harborlane.example/spliced/internal/bolt3"
 	"harborlane.example/spliced/internal/chain"
+	"harborlane.example/spliced/internal/feebump"
 	"harborlane.example/spliced/internal/ln"
+	"harborlane.example/spliced/internal/risk"
 	"harborlane.example/spliced/internal/wallet"
 )
 
@@ -108,14 +110,19 @@ func (t *turn) final(at int32) bool { return chain.Depth(at, t.Height) >= chain.
 // fund adds wallet coins and change to tx, whose own inputs exceed its outputs by surplus, and signs
 // the coins. It returns nil if there is nothing to publish now.
 func (t *turn) fund(tx *wire.MsgTx, q quote, surplus ln.Sat) *bolt3.Hasher {
-	if b := t.raise(q, q.weightWith(1)); b.Rate == q.parent().Rate() && b.Fee == 0 && q.arrears == 0 {
-		t.state.Bids[q.id] = b // the parent's own fee is the bid
+	if b := t.raise(q, q.weightWith(1)); q.parentPays(b) {
+		t.state.Bids[q.id] = b
 		return nil
 	}
 	if !t.borrows(q) || t.offered[q.id] {
 		return nil
 	}
 	return t.pay(tx, q, t.gather(q, surplus))
+}
+
+// parentPays reports whether the parent's own fee is the bid.
+func (q *quote) parentPays(b bid) bool {
+	return b.Rate == q.parent().Rate() && b.Fee == 0 && q.arrears == 0
 }
 
 // funds are the coins of a purse.
@@ -152,16 +159,16 @@ func (t *turn) mayBid(q quote, f funds) ln.Sat {
 // pay is the part of fund that follows gather.
 func (t *turn) pay(tx *wire.MsgTx, q quote, f funds) *bolt3.Hasher {
 	if t.doubted() > 0 && !f.enough {
-		f = q.strongest(f)
+		f = q.strongest(f, t.state.Bids[q.id])
 	}
 	coins, total := f.coins, f.available+bolt3.DustLimit(t.snap.Sweep)
 	// Coins that cannot match the prepaid claims would only keep those out of the mempool.
-	if len(coins) == 0 || total-q.headroom(len(coins)) < q.prepaid && t.state.Bids[q.id].Claims == 0 {
+	if len(coins) == 0 || total-q.headroom(len(coins)) < t.matchPrepaid(q, len(coins)) && t.state.Bids[q.id].Claims == 0 {
 		return nil
 	}
-	q.credit, q.shared = q.creditWithin(f), t.sharedRate(q, f)
+	q.credit, q.ceiling = q.creditWithin(f), t.ceiling(q, f)
 	next := t.nextBid(q, q.weightWith(len(coins)), t.mayBid(q, f))
-	if next.Fee == 0 {
+	if next.Fee == 0 || q.parentPays(t.raise(q, next.Weight)) {
 		return nil
 	}
 	// When short, we offer what we have, and improve on it as soon as more coins come.
@@ -178,6 +185,16 @@ func (t *turn) pay(tx *wire.MsgTx, q quote, f funds) *bolt3.Hasher {
 		tx.TxIn[first+i].Witness = wallet.Sign(t.cfg.Curve, t.cfg.Ring, h, first+i, coin)
 	}
 	return h
+}
+
+// matchPrepaid is the least that a batch must pay to do as well as its prepaid claims. The wallet has seen to it that coins pay
+// the believed rate, but if that is in doubt they must also pay for their own weight.
+func (t *turn) matchPrepaid(q quote, coins int) ln.Sat {
+	if t.doubted() == 0 || q.prepaid == 0 {
+		return q.prepaid
+	}
+	rate := min(t.doubted(), feebump.Bid{Fee: q.prepaid, Weight: q.fallback.Weight}.Rate())
+	return max(q.prepaid, rate.Fee(q.fallback.Weight+risk.BatchWeight+ln.Weight(coins)*bolt3.KeyInputWeight))
 }
 
 func (q *quote) weightWith(coins int) ln.Weight {
@@ -217,7 +234,7 @@ func (t *turn) gather(q quote, surplus ln.Sat) funds {
 			need.Further, need.Overbids, need.PassedOver = paysMarket, overbids, t.blocksPassedOver()
 			if !paysMarket {
 				need.Budget, need.Least = q.limit, max(1, t.leastFee(q, len(coins))-total)
-			} else if t.doubted() > 0 { // The market may be higher, so any coin may help.
+			} else if t.doubted() > 0 || t.opensWindows(q) { // Any coin may lift it to the true market, or lift its ceiling.
 				need.Least = 1
 			}
 			t.lack(q.id.Purse, need)

@@ -50,12 +50,17 @@ func (t *turn) spendCredit(s spend) ln.Sat {
 	return t.credit(s.Amount, t.lostAfter(s))
 }
 
-// stakeCredit is for the commitment that an HTLC waits for.
+// stakeCredit is for the commitment that an HTLC waits for. A payment to us that only its window protects doubles it each day.
 func (t *turn) stakeCredit(h *HTLC) ln.Sat {
-	if !h.lostByDelay() {
-		return leastCredit(h.Amount.Sat())
+	switch amount := h.Amount.Sat(); {
+	case h.lostByDelay():
+		return t.credit(amount, h.upstreamExpiry())
+	case h.Offered:
+		return leastCredit(amount)
+	default:
+		days := max(0, t.Height-cmp.Or(t.state.PublishedAt, t.Height)) / penaltyGap
+		return min(leastCredit(amount)<<min(days, risingRuns), feebump.ClaimBudget(amount))
 	}
-	return t.credit(h.Amount.Sat(), h.upstreamExpiry())
 }
 
 // doubted is the dearest estimate if that rests on one server's word, and otherwise zero.
@@ -95,56 +100,25 @@ func (v View) doubtedAt() (at time.Time) {
 	return at
 }
 
-// keptBack is what a transaction that bids on credit wants besides, so that its claims and the Sharers can pay the same rate.
-func (t *turn) keptBack(q quote, coins int) ln.Sat {
-	return t.onCredit(q, q.tx(q.weightWith(coins)), false).Fee(q.follows + t.Sharers.Weight)
-}
-
 // creditWithin is the credit of a child whose coins may be too few for that. The claims can then pay whatever rate gets it mined.
 func (q *quote) creditWithin(f funds) ln.Sat {
 	weight := q.weightWith(len(f.coins))
 	return min(q.credit, q.tx(weight).Needs(q.tx(weight+q.follows).Reaches(f.available-q.arrears))-q.arrears)
 }
 
-// Sharers are a phone's other channels that may need its coins for their claims.
-type Sharers struct {
-	// Weight is what they have yet to get mined, and Coins what they hold for it.
-	Weight ln.Weight
-	Coins  ln.Sat
-}
-
-// UnclaimedOnOurs counts the unspent outputs of received HTLCs in our own mined commitment.
-func (c *Closer) UnclaimedOnOurs() (count int) {
-	for _, o := range c.state.Outputs {
-		if c.state.Close.Kind == Ours && o.Role == roleHTLC && !o.Terms.Offered && o.SpentAt == 0 {
-			count++
-		}
-	}
-	return count
-}
-
-// sharedRate is the highest rate that the coins can also pay for all that follows, or zero if a bid need not keep to that. One server's word
-// lifts no bid over it. A block does, by passing over a bid at that rate: the coins are then too few for all, and can still save one.
-func (t *turn) sharedRate(q quote, f funds) ln.FeeRate {
-	switch {
-	case t.doubted() == 0 || q.follows+t.Sharers.Weight == 0 || q.lastRun:
-		return 0
-	case q.follows > 0 && t.seconded() > 0 && !t.passedOver(1): // No window has begun, so the lower estimate gets its try.
-		return t.seconded()
-	}
-	all := q.tx(q.weightWith(len(f.coins)) + q.follows + t.Sharers.Weight)
-	rate := max(ln.MinFeeRate, all.Reaches(f.available+t.Sharers.Coins-q.arrears))
-	if last := t.state.Bids[q.id]; t.missed(last, 1) && last.Rate >= rate {
-		return 0
-	}
-	return rate
-}
-
 // strongest leaves out the coins that lower the rate which the rest can pay. They were lent at the lower estimate, at which they were of use.
-func (q *quote) strongest(f funds) funds {
+// It keeps enough of them to replace the last bid.
+func (q *quote) strongest(f funds, last bid) funds {
 	reach := func(coins int, available ln.Sat) ln.FeeRate { return q.tx(q.weightWith(coins)).Reaches(available) }
 	f.coins = slices.SortedStableFunc(slices.Values(f.coins), func(a, b wallet.Coin) int { return cmp.Compare(b.Amount, a.Amount) })
 	for n := len(f.coins); n > 1 && reach(n-1, f.available-f.coins[n-1].Amount) > reach(n, f.available); n-- {
+		least := last.Fee
+		if last.Claims != q.claims {
+			least = last.paid().Outbid(q.weightWith(n - 1))
+		}
+		if last.Claims > 0 && f.available-f.coins[n-1].Amount < least {
+			break
+		}
 		f.coins, f.available = f.coins[:n-1], f.available-f.coins[n-1].Amount
 	}
 	return f
@@ -154,11 +128,15 @@ func withMargin(rate ln.FeeRate) ln.FeeRate { return 5 * rate / 4 }
 
 // BidAgain has the next Act price the claims anew, and reports true, if an estimate has risen by a margin since they went out.
 // With any less, a server whose estimate creeps could have them sent without end.
+// It also has the wallet asked again, which may have refused coins at a false rate.
 func (c *Closer) BidAgain(v View) bool {
-	if v.FeeRate < withMargin(c.pricedAt) && v.doubted() <= withMargin(c.dearestAt) {
-		return c.askedAmiss(v)
+	switch {
+	case v.FeeRate >= withMargin(c.pricedAt) || v.doubted() > withMargin(c.dearestAt):
+		c.offerAgain()
+	case cmp.Or(c.askedOnWord, v.FeeRate) == v.FeeRate:
+		return false
 	}
-	c.offerAgain()
+	c.askedOnWord, c.asksAgain = 0, true
 	return true
 }
 
@@ -167,14 +145,9 @@ func (c *Closer) offerAgain() {
 	c.pricedAt, c.dearestAt = 0, 0
 }
 
-// askedAmiss reports whether the wallet has answered at a rate that one server gave, and that is no longer believed.
-func (c *Closer) askedAmiss(v View) bool {
-	return c.askedOnWord != 0 && c.askedOnWord != v.FeeRate && c.state.Asking == 0
-}
-
 func (c *Closer) notePrices(v View) {
-	if c.askedAmiss(v) {
-		c.askedOnWord, c.state.RefusedAt = 0, 0
+	if c.asksAgain && c.state.Asking == 0 {
+		c.asksAgain, c.state.RefusedAt = false, 0
 	}
 	c.pricedAt, c.dearestAt = cmp.Or(c.pricedAt, v.FeeRate), cmp.Or(c.dearestAt, v.doubted())
 }

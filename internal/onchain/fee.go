@@ -71,8 +71,10 @@ type quote struct {
 	credit ln.Sat
 	// follows is the weight of the claims that will need what a CPFP child leaves of its coins.
 	follows ln.Weight
-	// shared, if set, is the highest rate that it bids on one server's word. lastRun says that the next run may be too late for it.
-	shared  ln.FeeRate
+	// followsPrepaid is the lowest rate that they pay with no coin.
+	followsPrepaid ln.FeeRate
+	// ceiling, if set, is the highest rate that it bids. lastRun says that the next run may be too late for it.
+	ceiling ln.FeeRate
 	lastRun bool
 
 	// An anchor's transaction also pays for the commitment, and for what an unconfirmed funding lacks.
@@ -203,8 +205,8 @@ func (t *turn) raise(q quote, weight ln.Weight) bid {
 	if t.missed(b, doubtEstimateAfter) && q.hasDeadline() {
 		rate = max(rate, min(5*b.Rate/4, 2*t.FeeRate, tx.Reaches(max(2*q.limit/cushionShare, q.prepaid))))
 	}
-	if rate = max(rate, t.onCredit(q, tx, t.missed(b, 1))); q.shared > 0 {
-		rate = max(min(rate, q.shared), b.Rate, tx.Parent.Rate(), t.seconded())
+	if rate = max(rate, t.onCredit(q, tx, t.missed(b, 1))); q.ceiling > 0 {
+		rate = max(min(rate, q.ceiling), b.Rate, tx.Parent.Rate())
 	}
 	if rate > b.Rate || voided {
 		b.Rate, b.Height, b.doubtedAt = rate, max(t.Height, t.Announced), t.doubtedAt()
@@ -243,6 +245,12 @@ func (t *turn) nextBid(q quote, weight ln.Weight, available ln.Sat) bid {
 	fee, raised := tx.Next(tx.Needs(b.Rate), most)
 	if !raised && b.Fee > 0 && weight == b.Weight {
 		fee, _ = q.tx(weight).Next(b.Fee, most) // the same transaction again
+	}
+	if t.doubted() > 0 && q.claims > 0 { // A batch may be short of its rate, and what blocks show depends on when its fee changed.
+		if fee == b.Fee && weight == b.Weight {
+			return t.state.Bids[q.id]
+		}
+		b.Height, b.doubtedAt = t.Height, t.doubtedAt()
 	}
 	b.Fee, b.Weight, b.Claims = fee, weight, q.claims
 	return b

@@ -11,11 +11,16 @@ import (
 // Watch adds to a filter all that Connect looks for, except the fundings, which the channel knows.
 func (c *Closer) Watch(f *chain.Filter) {
 	s := &c.state
+	var secondStage [][]byte
+	if s.Close.Kind == Revoked {
+		secondStage = [][]byte{c.peersBalance()}
+	}
 	for i := range s.Outputs {
 		if o := &s.Outputs[i]; o.Role == roleOther {
 			f.AddWitnessed(o.OutPoint)
 		} else {
 			f.AddOutput(o.OutPoint, nil)
+			f.AddMarks(o.OutPoint, secondStage...)
 		}
 	}
 	for i := range s.Coins {

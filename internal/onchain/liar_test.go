@@ -12,6 +12,7 @@ import (
 	"harborlane.example/spliced/internal/bolt3"
 	"harborlane.example/spliced/internal/chain"
 	"harborlane.example/spliced/internal/curve"
+	"harborlane.example/spliced/internal/feebump"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/wallet"
 )
@@ -319,4 +320,38 @@ func TestAClaimOnCreditPaysTheMarketAtOnceIfOneOfItsCoinsCan(t *testing.T) {
 			require.GreaterOrEqual(t, phone.highestBid().paid().Rate(), dear)
 		})
 	}
+}
+
+func TestACloseOnAnUnminedSpliceIsPaidForBesideAServerThatIsOffOrLow(t *testing.T) {
+	for name, other := range map[string]ln.FeeRate{"off": 0, "low": ln.MinFeeRate} {
+		t.Run(name, func(t *testing.T) {
+			w, dear := newWorld(t), ln.SatPerVByte(120)
+			w.windowed = true
+			w.alice.offer(2_000_000, 18).reveal()
+			w.mine(1)
+			w.chain.SetFeeRate(dear)
+			w.splice(2_000_000, 0, 1000, 0)
+			require.NoError(t, w.chain.Submit(w.fundings[1].tx))
+			w.bob.weigh(dear, other)
+			w.bob.close()
+			var all feebump.Bid
+			for _, id := range w.chain.Mempool() {
+				r, _ := w.chain.Lookup(id)
+				all.Fee, all.Weight = all.Fee+r.Fee, all.Weight+ln.Weight(3*r.Tx.SerializeSizeStripped()+r.Tx.SerializeSize())
+			}
+			require.GreaterOrEqual(t, all.Rate(), withMargin(dear))
+		})
+	}
+}
+
+func TestBlocksThatWereAnnouncedBeforeABidDoNotRaiseIt(t *testing.T) {
+	w := owedToALightPhone(t, 400_000)
+	w.mine(200)
+	w.bob.announced = w.height()
+	w.bob.show(w.height() - 2)
+	first := w.bob.highestBid()
+	w.bob.show(w.height() - 1)
+	w.bob.show(w.height())
+	w.mine(1)
+	require.Equal(t, first.Fee, w.bob.feeOfClaim(400_000))
 }

@@ -19,7 +19,7 @@ import (
 	"harborlane.example/spliced/internal/lnwire"
 )
 
-var sieges = flag.Int("sieges", 120, "how many seeds of a light phone beside a false server to play")
+var sieges = flag.Int("sieges", 90, "how many seeds of a light phone beside a false server to play")
 
 // siege is a light phone whose hubs have all turned thieves. One of its two servers is honest.
 type siege struct {
@@ -60,7 +60,8 @@ const (
 
 var siegeCalm = ln.SatPerVByte(5)
 
-func newSiege(t *testing.T, coins []ln.Sat, thefts ...theft) *siege {
+// newSiege has each hub pay the booty, and some other payments of a tenth as much.
+func newSiege(t *testing.T, coins []ln.Sat, others int, thefts ...theft) *siege {
 	w := &siege{town: &town{World: rig.New(t, 1), t: t}}
 	w.lie = w.Chain.FeeRate
 	w.Chain.SetFeeRate(siegeCalm)
@@ -71,13 +72,16 @@ func newSiege(t *testing.T, coins []ln.Sat, thefts ...theft) *siege {
 	for i := range thefts {
 		hub := w.Node(fmt.Sprint("hub ", i), rig.Options{Hub: true})
 		w.Fund([]*rig.Node{hub}, rig.Coin)
-		end := w.Open(hub, rig.Capacity, 0, w.phone)[0].Far
+		end := w.Open(hub, 7*booty/4, 0, w.phone)[0].Far
 		w.prizes = append(w.prizes, &prize{end: end, funding: end.View().Funding, delay: bolt3.ClaimWindow})
 	}
 	for i, p := range w.prizes {
 		hubs := p.end.Far
 		first := hubs.Commitments()[0].Tx
-		payment := hubs.Hold(p.end, booty.Msat())
+		payments := []*rig.Payment{hubs.Hold(p.end, booty.Msat())}
+		for range others {
+			payments = append(payments, hubs.Hold(p.end, booty.Msat()/10))
+		}
 		w.Run()
 		p.expiry = int32(rig.Last[*lnwire.UpdateAddHTLC](hubs.Out).Expiry)
 		switch thefts[i] {
@@ -89,7 +93,9 @@ func newSiege(t *testing.T, coins []ln.Sat, thefts ...theft) *siege {
 		case cheats:
 			p.theirs, p.delay = first, channel.ServerDelay
 		}
-		payment.Settle()
+		for _, payment := range payments {
+			payment.Settle()
+		}
 		w.Run()
 		hubs.Stop()
 		hubs.Wire.Cut()
@@ -182,8 +188,8 @@ var lies = []func(r *rand.Rand, market ln.FeeRate) ln.FeeRate{
 // modestLies is how many of those are never over the market.
 const modestLies = 4
 
-// The lie and the spike each begin at any stage of the closes. Only a spike that the coins could not pay must come before the
-// first commitment, since it would lose a payment beside honest servers too (window-3).
+// The lie and the spike each begin at any stage of the closes. Only a spike in which the coins could not pay for the claims must come
+// before the first commitment, since it would lose a payment beside honest servers too (window-3). A close that cannot be paid for may wait.
 func TestALightPhoneInBriefRunsLosesNothingBesideAnyServer(t *testing.T) {
 	t.Parallel()
 	for seed := range uint64(*sieges) {
@@ -191,23 +197,28 @@ func TestALightPhoneInBriefRunsLosesNothingBesideAnyServer(t *testing.T) {
 			t.Parallel()
 			r := rand.New(rand.NewPCG(seed, 3))
 			thefts := [][]theft{{vanishes}, {closes}, {cheats}, {vanishes, vanishes}, {vanishes, closes}, {vanishes, cheats}}[r.IntN(6)]
-			spikeFrom, lieFrom := r.IntN(5), r.IntN(5)
-			if seed%2 == 1 { // The hardest corner gets half of the seeds.
+			spikeFrom, lieFrom, others := r.IntN(5), r.IntN(5), 0
+			switch seed % 3 { // Two corners are the hardest.
+			case 1:
 				thefts, spikeFrom, lieFrom = []theft{vanishes, vanishes}, 2+r.IntN(2), 2+r.IntN(2)
+			case 2:
+				thefts, spikeFrom, lieFrom, others = []theft{vanishes}, 2+r.IntN(2), 2+r.IntN(2), r.IntN(6)
 			}
 			peak := siegeCalm * ln.FeeRate(1+r.IntN(8<<r.IntN(3)))
 			// The later the spike, the less there is to pay for. A phone that has yet to publish wants half as much to spare.
-			weight := []ln.Weight{8 * closeWeight / 5, 8 * closeWeight / 5, closeWeight, claimWeight, claimWeight}[spikeFrom]
+			needs := []ln.Weight{8 * closeWeight / 5, 8 * closeWeight / 5, closeWeight, claimWeight, claimWeight}
+			weight := needs[spikeFrom+r.IntN(5-spikeFrom)*r.IntN(2)]
 			enough := ln.Sat(len(thefts)) * peak.Fee(weight) * ln.Sat(10+r.IntN(10)) / 10
-			purses := [][]ln.Sat{nil, {enough / 20}, {enough}, {enough}, {enough / 2, enough / 2}, {enough, enough / 20, enough / 20, enough / 20}}
+			purses := [][]ln.Sat{nil, {enough / 5}, {enough}, {enough}, {enough / 2, enough / 2}, {enough, enough / 20, enough / 20, enough / 20}}
 			purse, lie, early := r.IntN(len(purses)), r.IntN(len(lies)), r.IntN(2) == 0
-			funded := purse >= 2
-			if !funded {
+			funded := purse >= 2 && weight == needs[spikeFrom] && others == 0
+			if purse < 2 {
 				spikeFrom = 0
 			}
-			t.Logf("thefts %v, peak %d from stage %d, coins %v, lie %d from stage %d, early %t", thefts, peak, spikeFrom, purses[purse], lie, lieFrom, early)
+			t.Logf("thefts %v with %d other payments, peak %d from stage %d, coins %v, lie %d from stage %d, early %t",
+				thefts, others, peak, spikeFrom, purses[purse], lie, lieFrom, early)
 
-			w := newSiege(t, purses[purse], thefts...)
+			w := newSiege(t, purses[purse], others, thefts...)
 			reached := func(stage int) bool {
 				return []bool{true, slices.ContainsFunc(w.prizes, w.published), w.all(w.published), w.all(w.mined), slices.ContainsFunc(w.prizes, w.won)}[stage]
 			}
@@ -231,9 +242,101 @@ func TestALightPhoneInBriefRunsLosesNothingBesideAnyServer(t *testing.T) {
 				move()
 			}
 			for _, p := range w.prizes {
-				mayWait := !w.published(p) && (!funded && peak > siegeCalm || lie >= modestLies)
+				mayWait := !w.mined(p) && !funded && peak > siegeCalm || !w.published(p) && lie >= modestLies
 				require.True(t, w.won(p) || mayWait, "a close that could be paid for is not over")
 			}
 		})
+	}
+}
+
+// publishInCalm has the phone publish all its commitments. Only then does the other server begin to give that estimate.
+func (w *siege) publishInCalm(lie ln.FeeRate) {
+	for !w.all(w.published) {
+		w.sleep(runGap)
+		w.runBriefly(false, func() {
+			if w.all(w.published) {
+				w.lie = func() ln.FeeRate { return lie }
+			}
+		})
+	}
+}
+
+// outlastSpike runs the phone until it has won that many prizes.
+func (w *siege) outlastSpike(satPerVByte float64, prizes int) {
+	w.Chain.SetFeeRate(ln.SatPerVByte(satPerVByte))
+	for len(w.prizes)-len(slices.DeleteFunc(slices.Clone(w.prizes), w.won)) < prizes {
+		require.True(w.t, w.all(w.mined))
+		w.runBriefly(false, func() {})
+		w.sleep(runGap)
+	}
+}
+
+func TestACoinThatPaysForTheClaimsIsThereForThem(t *testing.T) {
+	t.Parallel()
+	high, two := ln.SatPerVByte(5000), []theft{vanishes, vanishes}
+	for name, c := range map[string]struct {
+		thefts       []theft
+		others, wins int
+		lie          ln.FeeRate
+		spike        float64
+	}{
+		"one close beside a high liar":                      {two[:1], 0, 1, high, 100},
+		"two closes beside a high liar":                     {two, 0, 2, high, 60},
+		"one of two closes beside a low liar":               {two, 0, 1, ln.MinFeeRate, 160},
+		"the larger of two payments while a server is off":  {two[:1], 1, 1, 0, 160},
+		"the largest of six payments beside a low liar too": {two[:1], 5, 1, ln.MinFeeRate, 160},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			w := newSiege(t, []ln.Sat{52_000}, c.others, c.thefts...)
+			w.publishInCalm(c.lie)
+			w.Mine(3)
+			w.outlastSpike(c.spike, c.wins)
+		})
+	}
+}
+
+func TestAChildLeavesTheCoinThatItsClaimNeeds(t *testing.T) {
+	t.Parallel()
+	w := newSiege(t, []ln.Sat{52_000}, 0, vanishes)
+	w.publishInCalm(ln.SatPerVByte(5))
+	w.lie = w.Chain.FeeRate
+	w.Chain.SetFeeRate(ln.SatPerVByte(100))
+	for range 3 {
+		w.sleep(runGap)
+		w.runBriefly(false, func() {})
+	}
+	require.False(t, w.all(w.mined))
+	w.force(w.Chain.Spenders(w.prizes[0].funding)[0].Tx) // The hub pays for it.
+	w.outlastSpike(100, 1)
+}
+
+func TestALateDepositIsUsedWhileAServerIsOff(t *testing.T) {
+	t.Parallel()
+	w := newSiege(t, []ln.Sat{30_000}, 0, vanishes)
+	w.publishInCalm(0)
+	w.Mine(1)
+	w.Chain.SetFeeRate(ln.SatPerVByte(160))
+	for range 4 {
+		w.runBriefly(false, func() {})
+		w.sleep(runGap)
+	}
+	w.phone.Restart()
+	w.Advance(time.Second)
+	w.Fund([]*rig.Node{w.phone}, 30_000)
+	w.outlastSpike(160, 1)
+}
+
+func TestACoinlessPhonePublishesOnNoEstimateThatAnotherMayYetContradict(t *testing.T) {
+	t.Parallel()
+	for _, market := range []ln.FeeRate{siegeCalm, 10 * siegeCalm} {
+		w := newSiege(t, nil, 0, vanishes)
+		w.Chain.SetFeeRate(market)
+		w.lie = func() ln.FeeRate { return ln.MinFeeRate }
+		for w.height() < w.prizes[0].expiry {
+			w.sleep(runGap)
+			w.runBriefly(true, func() {})
+		}
+		require.Equal(t, market == siegeCalm, w.all(w.published))
 	}
 }

@@ -178,3 +178,18 @@ func TestAReorgLeavesAWaitingPenaltyAsItWas(t *testing.T) {
 		require.Equal(t, before, chain.EncodeTx(tx))
 	}
 }
+
+func TestTheSecondStageOfARevokedHTLCPaysOneOfItsMarks(t *testing.T) {
+	w := newWorld(t)
+	cheat(w).reveal()
+	w.alice.watch(w.alice.latest())
+	w.alice.censor = func(*wire.MsgTx) bool { return true }
+	w.bob.start(w.bob.at(4, 4))
+	w.mine(10)
+	filter := chain.NewFilter()
+	w.alice.closer.Watch(filter)
+	require.NotEmpty(t, w.bob.mined())
+	for _, r := range w.bob.mined() {
+		require.Contains(t, filter.Marks[r.Tx.TxIn[0].PreviousOutPoint], r.Tx.TxOut[0].PkScript)
+	}
+}

@@ -87,8 +87,9 @@ func (t *turn) stake(q quote) quote {
 		q.add(h.Amount.Sat(), h.target()-commitmentLead, t.Height)
 		q.credit += t.stakeCredit(h)
 		if !h.Own {
-			q.lastRun = q.lastRun || h.lostByDelay()
-			q.follows = cmp.Or(q.follows, risk.BatchWeight+bolt3.KeyInputWeight) + risk.BatchedWeight
+			prepaid := max(ln.MinFeeRate, feebump.Bid{Fee: h.Fee, Weight: bolt3.FixedKeys.SuccessWeight()}.Rate())
+			q.lastRun, q.followsPrepaid = q.lastRun || h.lostByDelay(), min(cmp.Or(q.followsPrepaid, prepaid), prepaid)
+			q.follows = cmp.Or(q.follows, ClaimsWeight(0)) + risk.BatchedWeight
 		}
 		if h.Windowed && !h.lostByDelay() {
 			q.due, q.wanted = due, q.wanted+q.due-due
@@ -173,7 +174,7 @@ func (t *turn) bump(funding int, d *draft) {
 		if !t.addArrears(&q, funding) {
 			return
 		}
-		patient := t.patientFee(q.id.Output, d.balance, q.weightWith(1)+q.parentWeight, t.sighted()) // the balance is in no hurry
+		patient := t.patientFee(q.id.Output, d.balance, q.weightWith(1)+d.weight, t.sighted()) // the balance is in no hurry
 		q.limit, q.credit = q.limit+patient+d.forfeit, q.credit+patient
 		t.outpriced = t.outpriced || q.pressing && t.FeeRate > q.parent().Rate() && !t.affordable(q)
 		if t.KeepsReserve {
@@ -203,7 +204,7 @@ func (t *turn) limitPatiently(q *quote, funding int, balance ln.Sat) bool {
 		q.limit = t.patientFee(q.id.Output, balance, weight, t.sighted())
 		return true
 	}
-	if !t.passedOver(spliceGrace) || t.FeeRate.Fee(f.Weight) <= f.Fee {
+	if !t.passedOver(spliceGrace) || t.sighted().Fee(f.Weight) <= f.Fee {
 		return false
 	}
 	q.limit = t.patientFee(q.id.Output, balance, weight+min(f.Weight, smallSplice), t.sighted())
@@ -230,16 +231,21 @@ func (t *turn) lacks(funding int) ln.Sat {
 
 // addArrears has a child pay what its unconfirmed funding lacks, and reports whether it should go out.
 func (t *turn) addArrears(q *quote, funding int) bool {
-	lacks := t.lacks(funding)
+	f, lacks := &t.snap.Fundings[funding], t.lacks(funding)
+	mayLack := t.state.ConfirmedAt[funding] == 0 && t.doubted().Fee(f.Weight) > f.Fee
 	switch {
-	case lacks == 0:
-		return true
+	case lacks == 0 && !mayLack:
 	case lacks > q.limit: // a settlement can be 100 times our size, and part of what it lacks would buy nothing
 		t.outpriced = t.outpriced || q.pressing
 		return false
+	case !t.mayBack(q, funding):
+		return lacks == 0
+	case mayLack: // How much is in doubt, so it gets whatever rate the child bids.
+		q.parentWeight, q.parentFee = q.parentWeight+f.Weight, q.parentFee+f.Fee
+	default:
+		q.arrears = lacks
 	}
-	q.arrears = lacks
-	return t.mayBack(q, funding)
+	return true
 }
 
 func (t *turn) anchorWitness(d *draft, h *bolt3.Hasher, input int) wire.TxWitness {

@@ -75,6 +75,7 @@ type node struct {
 	estimate        ln.FeeRate // zero for the market's
 	dearest         ln.FeeRate
 	shownTip        int32
+	announced       int32
 	caveats         chain.Caveats
 
 	status   Status
@@ -174,7 +175,7 @@ func (n *node) sync() {
 }
 
 func (n *node) act() Result {
-	r := n.closer.Act(View{Height: n.cursor.Height, Tip: cmp.Or(n.shownTip, n.height()), FeeRate: cmp.Or(n.estimate, n.chain.FeeRate()), Dearest: n.dearest, Caveats: n.caveats, Now: n.now, Hold: n.hold, KeepsReserve: n.keepsReserve})
+	r := n.closer.Act(View{Height: n.cursor.Height, Tip: cmp.Or(n.shownTip, n.height()), Announced: n.announced, FeeRate: cmp.Or(n.estimate, n.chain.FeeRate()), Dearest: n.dearest, Caveats: n.caveats, Now: n.now, Hold: n.hold, KeepsReserve: n.keepsReserve})
 	n.younger = append(n.younger, r.Younger...)
 	n.status = r.Status
 	if r.State != nil {

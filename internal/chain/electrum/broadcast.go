@@ -23,8 +23,10 @@ const (
 )
 
 type outgoing struct {
-	tx    *wire.MsgTx
-	wtxid chainhash.Hash
+	tx        *wire.MsgTx
+	id, wtxid chainhash.Hash
+	// moves is the sum of its outputs.
+	moves int64
 	done  []func(error)
 	// verdicts has nil for a server that has taken it.
 	verdicts map[*server]error
@@ -32,9 +34,13 @@ type outgoing struct {
 	judged, concluded time.Time
 }
 
-// Broadcast implements chain.Source. Every server is given every transaction, in order, since any may only pretend to relay it.
+// Broadcast implements chain.Source. Every server is given every transaction, since any may only pretend to relay it.
 func (c *Client) Broadcast(tx *wire.MsgTx, done func(error)) {
-	wtxid := tx.WitnessHash()
+	id, wtxid := tx.TxHash(), tx.WitnessHash()
+	var moves int64
+	for _, out := range tx.TxOut {
+		moves += out.Value
+	}
 	if done == nil {
 		done = func(error) {}
 	}
@@ -44,7 +50,7 @@ func (c *Client) Broadcast(tx *wire.MsgTx, done func(error)) {
 		c.outbox = slices.DeleteFunc(c.outbox, func(out *outgoing) bool { return !out.concluded.IsZero() && (full || out.wtxid == wtxid) })
 		switch i := slices.IndexFunc(c.outbox, func(out *outgoing) bool { return out.wtxid == wtxid }); {
 		case i < 0 && len(c.outbox) < maxOutbox:
-			c.outbox = append(c.outbox, &outgoing{tx: tx, wtxid: wtxid, done: []func(error){done}, verdicts: map[*server]error{}})
+			c.outbox = append(c.outbox, &outgoing{tx: tx, id: id, wtxid: wtxid, moves: moves, done: []func(error){done}, verdicts: map[*server]error{}})
 		case i >= 0 && len(c.outbox[i].done) < maxOutbox:
 			c.outbox[i].done = append(c.outbox[i].done, done)
 		default:
@@ -107,6 +113,26 @@ func (c *Client) unsent(to *server) *outgoing {
 	return nil
 }
 
+// nextFor returns the unsent transaction that moves the most, since a short run may end among a peer's many small claims.
+// None goes ahead of its parent, or of one that it replaces.
+func (c *Client) nextFor(to *server) (next *outgoing) {
+	earlier, spent := map[chainhash.Hash]bool{}, map[wire.OutPoint]bool{}
+	for _, out := range c.outbox {
+		if _, sent := out.verdicts[to]; sent {
+			continue
+		}
+		waits := false
+		for _, in := range out.tx.TxIn {
+			waits = waits || earlier[in.PreviousOutPoint.Hash] || spent[in.PreviousOutPoint]
+			spent[in.PreviousOutPoint] = true
+		}
+		if earlier[out.id] = true; next == nil || !waits && out.moves > next.moves {
+			next = out
+		}
+	}
+	return next
+}
+
 // drainOutbox waits for the connected servers' verdicts. An app may close the node as soon as it has read a revoked commitment,
 // and not run it again for a day.
 func (c *Client) drainOutbox() {
@@ -130,7 +156,7 @@ func (c *Client) drainOutbox() {
 func (s *session) broadcast() error {
 	for cheap := (txSet{}); s.ctx.Err() == nil; {
 		s.client.mu.Lock()
-		out := s.client.unsent(s.server)
+		out := s.client.nextFor(s.server)
 		s.client.mu.Unlock()
 		if out == nil {
 			select {

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/btcsuite/btcd/wire/v2"
 	"github.com/stretchr/testify/require"
 
 	"harborlane.example/spliced/internal/lab/openbugs"
@@ -30,6 +31,26 @@ func TestOpenBugAFloodOfTheFundingsScriptHidesItsSpend(t *testing.T) {
 		f.read(time.Minute)
 		require.NotEmpty(w, w.sight().Blind)
 		openbugs.Expect(w.T, "light-1", len(f.query.Read.Txs) > 0, "an honest server shows a close", w.sight().Reason)
+	})
+}
+
+// Anybody may sweep an anchor, and the list of unspent outputs then lacks its commitment.
+func TestOpenBugASweptAnchorIsNoMark(t *testing.T) {
+	inWorld(t, func(w *world) {
+		f, funding := w.watchFunding()
+		f.query.Filter.AddMarks(funding, output(1).PkScript)
+		for range 3 {
+			w.fund(output(0), output(1))
+		}
+		cheat := spend(funding, 0, 90_000)
+		require.NoError(w, w.sim.Submit(cheat))
+		require.NoError(w, w.sim.Submit(spend(wire.OutPoint{Hash: cheat.TxHash()}, 1, 80_000)))
+		w.mine(1)
+		w.fronts[independent].MaxHistory, w.fronts[hubs].MaxHistory = 3, 3
+		w.start()
+		f.read(time.Minute)
+		require.NotEmpty(w, w.sight().Blind)
+		openbugs.Expect(w.T, "sifter-3", len(f.query.Read.Txs) > 0, "a server that lists unspent outputs shows a close", w.sight().Reason)
 	})
 }
 

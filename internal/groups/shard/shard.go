@@ -126,7 +126,7 @@ func Start(cfg Config) group.Start {
 		if cfg.forwards() {
 			s.shared.LostForwards, s.shared.Timeouts = s.htlcSwitch.LostForwards, s.htlcSwitch.Timeouts
 		}
-		if cfg.light() {
+		if s.shared.Unreserved() {
 			s.shared.Sharers = s.sharers
 		}
 		if s.trust.RolledBack {

@@ -47,8 +47,12 @@ func (s *shard) bidAgain() {
 	}
 }
 
+// maxSharers is more channels than a phone has. It bounds the work of a large node that keeps no reserve.
+const maxSharers = 64
+
 func (s *shard) sharers(of *channel.Channel) (others onchain.Sharers) {
-	for _, e := range s.table.Active() {
+	active := s.table.Active()
+	for _, e := range active[:min(len(active), maxSharers)] {
 		if e.Channel != of {
 			e.Share(&others)
 		}

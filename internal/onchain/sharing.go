@@ -1,0 +1,91 @@
+package onchain
+
+import (
+	"harborlane.example/spliced/internal/bolt3"
+	"harborlane.example/spliced/internal/ln"
+	"harborlane.example/spliced/internal/risk"
+)
+
+// A phone gets no more coins, so each of its transactions leaves enough for those that follow to pay the same rate.
+// See journal/bugs/ferry-2-a-phones-coins-are-shared.md.
+
+// Sharers are a phone's other channels that may need its coins for their claims.
+type Sharers struct {
+	// Weight is what they have yet to get mined, and Coins what they hold for it.
+	Weight ln.Weight
+	Coins  ln.Sat
+}
+
+// ClaimsWeight is that of a batch with one coin.
+func ClaimsWeight(claims int) ln.Weight {
+	return risk.BatchWeight + bolt3.KeyInputWeight + ln.Weight(claims)*risk.BatchedWeight
+}
+
+// UnclaimedOnOurs counts the unspent outputs of received HTLCs in our own mined commitment.
+func (c *Closer) UnclaimedOnOurs() (count int) {
+	for _, o := range c.state.Outputs {
+		if c.state.Close.Kind == Ours && o.Role == roleHTLC && !o.Terms.Offered && o.SpentAt == 0 {
+			count++
+		}
+	}
+	return count
+}
+
+// opensWindows reports whether a phone's transaction is a child that can wait, since its claims have no deadline until it is mined.
+func (t *turn) opensWindows(q quote) bool { return t.MaySleep && q.follows > 0 && !q.lastRun }
+
+// keptBack is what a transaction wants besides its own fee.
+func (t *turn) keptBack(q quote, coins int) ln.Sat {
+	rate := t.onCredit(q, q.tx(q.weightWith(coins)), false)
+	if t.opensWindows(q) {
+		rate = max(rate, t.FeeRate)
+	}
+	return rate.Fee(q.follows + t.Sharers.Weight)
+}
+
+// ceiling is the highest rate that a transaction bids for the sake of those that follow, or zero if there is none.
+func (t *turn) ceiling(q quote, f funds) ln.FeeRate {
+	reach := func(more ln.Weight, coins ln.Sat) ln.FeeRate {
+		return max(ln.MinFeeRate, q.tx(q.weightWith(len(f.coins))+more).Reaches(f.available+coins-q.arrears))
+	}
+	leaving := func(claims ln.Weight) ln.FeeRate {
+		return min(reach(claims, 0), reach(claims+t.Sharers.Weight, t.Sharers.Coins))
+	}
+	shared, last := leaving(q.follows), t.state.Bids[q.id]
+	switch {
+	case t.opensWindows(q):
+		return t.childsCeiling(max(shared, min(q.followsPrepaid, leaving(0))), f)
+	case t.doubted() == 0 || t.Sharers.Weight == 0 || q.lastRun:
+		return 0
+	case t.missed(last, 1) && last.Rate >= shared: // A block has shown that the coins are too few for all, and they can still save one.
+		return 0
+	}
+	return max(shared, t.seconded())
+}
+
+// childsCeiling takes the rate that the coins can pay for everything. A child that stays under the market is worse than none:
+// if the peer has the commitment mined, the child follows by itself, and its fee is gone.
+func (t *turn) childsCeiling(shared ln.FeeRate, f funds) ln.FeeRate {
+	switch {
+	case shared < t.seconded(), shared < t.doubted() && t.doubted().Fee(ClaimsWeight(1)) <= f.available:
+		return ln.MinFeeRate
+	case t.doubted() > 0 && t.seconded() > 0 && !t.passedOver(1): // The lower estimate gets its try first.
+		return t.seconded()
+	}
+	return shared
+}
+
+// shown is the market's rate for a batch that may have to leave claims out. It follows a doubted estimate only step by step, as blocks
+// pass over the batch, since what is left out may get no coin again.
+func (t *turn) shown(q quote) ln.FeeRate {
+	last := t.state.Bids[q.id]
+	switch {
+	case last.Fee == 0:
+		return t.FeeRate
+	case last.Claims > 0 && !t.missed(last, 1): // With none, they are out as prepaid claims, and lose nothing by being left out.
+		return max(t.FeeRate, min(t.doubted(), last.paid().Rate()))
+	case q.lastRun:
+		return max(t.FeeRate, t.doubted())
+	}
+	return max(t.FeeRate, min(t.doubted(), 2*last.paid().Rate()))
+}
