@@ -189,7 +189,8 @@ var lies = []func(r *rand.Rand, market ln.FeeRate) ln.FeeRate{
 const modestLies = 4
 
 // The lie and the spike each begin at any stage of the closes. Only a spike in which the coins could not pay for the claims must come
-// before the first commitment, since it would lose a payment beside honest servers too (window-3). A close that cannot be paid for may wait.
+// before the first commitment, since it would lose a payment beside honest servers too (window-3).
+// A close may wait if it cannot be paid for, also by a false estimate (bidder-2).
 func TestALightPhoneInBriefRunsLosesNothingBesideAnyServer(t *testing.T) {
 	t.Parallel()
 	for seed := range uint64(*sieges) {
@@ -242,7 +243,7 @@ func TestALightPhoneInBriefRunsLosesNothingBesideAnyServer(t *testing.T) {
 				move()
 			}
 			for _, p := range w.prizes {
-				mayWait := !w.mined(p) && !funded && peak > siegeCalm || !w.published(p) && lie >= modestLies
+				mayWait := !w.mined(p) && (!funded && peak > siegeCalm || lie >= modestLies)
 				require.True(t, w.won(p) || mayWait, "a close that could be paid for is not over")
 			}
 		})
