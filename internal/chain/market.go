@@ -73,11 +73,16 @@ func (p *prices) note(height int32, b *wire.MsgBlock, subsidy int64) {
 	if weight < fullBlock {
 		return
 	}
+	price.rate = MeanRate(b.Transactions[0], subsidy, weight)
+}
+
+// MeanRate is that of the transactions in a block of some weight, by what its coinbase has collected.
+func MeanRate(coinbase *wire.MsgTx, subsidy, weight int64) ln.FeeRate {
 	fees := -subsidy
-	for _, out := range b.Transactions[0].TxOut {
+	for _, out := range coinbase.TxOut {
 		fees += out.Value
 	}
-	price.rate = min(max(ln.FeeRate(fees/(weight/1000)), ln.MinFeeRate), ln.SatPerVByte(maxFeeRate))
+	return min(max(ln.FeeRate(fees/(weight/1000)), ln.MinFeeRate), ln.SatPerVByte(maxFeeRate))
 }
 
 // guess returns zero unless the blocks up to the tip, or the one before it, were all full.

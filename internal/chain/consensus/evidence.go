@@ -13,7 +13,7 @@ import (
 const EvidenceLength = 3
 
 // Costly reports whether a false header takes about as much work as a true one. A signet's are cheap, and its signatures are in its blocks.
-func (h *Headers) Costly() bool { return h != nil && h.network.MaxTarget != nil }
+func (h *Headers) Costly() bool { return h != nil && h.network.Costly() }
 
 // Evidence returns the last headers, oldest first, or nil if they would prove nothing.
 func (h *Headers) Evidence() []byte {

@@ -60,6 +60,9 @@ func CustomSignet(challenge []byte) (*Network, error) {
 // Public reports whether blocks are hard to make. On regtest anybody can make any chain, so its headers prove nothing.
 func (n *Network) Public() bool { return n.Name != Regtest.Name }
 
+// Costly reports whether a false header would take real work. On a signet only its block is hard to make.
+func (n *Network) Costly() bool { return n.MaxTarget != nil }
+
 // ID differs between any two networks. Keys are derived from it, so it must never change.
 func (n *Network) ID() string {
 	if n.Challenge != nil {

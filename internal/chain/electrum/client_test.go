@@ -307,7 +307,7 @@ func TestTheHubsServerCannotMoveTheFeeRate(t *testing.T) {
 	} {
 		client := &Client{lookout: &chain.Lookout{Floating: true}, fees: market{rate: 777}}
 		for i, estimate := range []ln.FeeRate{c.first, c.second, c.hubs} {
-			client.servers = append(client.servers, &server{Server: Server{Independent: i < 2}, findings: &findings{estimate: estimate}})
+			client.servers = append(client.servers, &server{Server: Server{Independent: i < 2}, findings: &findings{quote: quote{rate: estimate}}})
 		}
 		client.weighEstimates()
 		require.Equal(t, c.want, client.FeeRate(), c)

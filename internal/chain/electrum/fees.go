@@ -46,13 +46,17 @@ func rateOf(estimate float64) ln.FeeRate {
 type quote struct {
 	rate   ln.FeeRate
 	height int32
+	// paid, if it has been read, is the lowest mean rate of its last blocks.
+	paid ln.FeeRate
 }
 
 // quoted reports the server's latest. That of its greeting counts until its first pass has ended, which a hub can make slow.
 func (one *server) quoted() (q quote, given bool) {
 	switch {
 	case one.findings != nil:
-		return quote{one.findings.estimate, one.findings.upTo.Height}, true
+		q = one.findings.quote
+		q.height = one.findings.upTo.Height
+		return q, true
 	case one.greeting != nil:
 		return *one.greeting, true
 	}
@@ -83,13 +87,14 @@ func (c *Client) weighEstimates() {
 	}
 	var independent []ln.FeeRate
 	var listed int
+	var paid ln.FeeRate
 	for _, one := range c.servers {
 		if !one.Independent {
 			continue
 		}
 		listed++
 		if q, _ := one.quoted(); q.rate != 0 && c.fresh(q) {
-			independent = append(independent, q.rate)
+			independent, paid = append(independent, q.rate), q.paid
 			c.fees.estimatedAt = max(c.fees.estimatedAt, min(q.height, c.best.tip().Height)) // A greeting may claim any height.
 		}
 	}
@@ -97,7 +102,11 @@ func (c *Client) weighEstimates() {
 	c.caveats.Unquoted, c.caveats.Unseconded = slices.ContainsFunc(c.servers, c.quoteIsComing), listed > 1 && len(independent) < 2
 	switch f := &c.fees; {
 	case len(independent) > 0:
-		c.lookout.Dispute(slices.Max(independent))
+		dearest := slices.Max(independent)
+		if c.caveats.Unseconded { // The blocks stand in for the server that could have contradicted a low estimate.
+			dearest = max(dearest, paid)
+		}
+		c.lookout.Dispute(dearest)
 		slices.Sort(independent)
 		f.rate = independent[(len(independent)-1)/2]
 		if f.capped = c.caveats.Unseconded && c.awaitsQuote() && f.rate > chain.UnsecondedRate; f.capped { // A bid cannot be taken back, and can still be raised.

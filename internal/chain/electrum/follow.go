@@ -95,23 +95,8 @@ func (s *session) checkHeight(branch *headers) error {
 	if branch.Base() == 0 || !s.client.network.Public() {
 		return nil
 	}
-	var first coinbaseProof
-	if err := s.call(&first, "blockchain.transaction.id_from_pos", branch.Height(), 0, true); err != nil {
-		return err
-	}
-	coinbase := chain.Receipt{Height: branch.Height(), ID: first.id()}
-	positions, err := s.locate(branch, coinbase)
-	if err != nil {
-		return err
-	}
-	txs, err := s.download(nil, coinbase.ID)
-	if err != nil {
-		return err
-	}
-	if positions[0] != 0 || txs[coinbase.ID] == nil {
-		return errors.New("it does not give its tip's coinbase")
-	}
-	return s.client.network.CheckHeight(txs[coinbase.ID], branch.Height())
+	_, err := s.readCoinbases(branch, branch.Height())
+	return err
 }
 
 // reach returns the best headers, once they go back to a height.

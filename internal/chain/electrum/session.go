@@ -43,6 +43,8 @@ type server struct {
 	bulky bool
 	// sifted says of each suspect that it has given whether that is the spend.
 	sifted map[suspect]bool
+	// paid has the mean rates of its last blocks.
+	paid map[chain.Cursor]ln.FeeRate
 	// leanUntil is when its sessions may search for foreign outputs again.
 	leanUntil time.Time
 	// overflowed says that a look into its mempool has been too large, so later ones are only for what the readers watch.
@@ -68,7 +70,7 @@ type findings struct {
 	upTo chain.Cursor
 	// announced is the tip that it had told of.
 	announced *announcement
-	estimate  ln.FeeRate
+	quote     quote
 	byReader  map[string]*result
 	// waiting has the unconfirmed transactions of the watched scripts.
 	waiting map[scriptHash][]chainhash.Hash
@@ -179,17 +181,23 @@ func (s *session) greet() error {
 	if first := chainhash.DoubleHashH(genesis); first != *s.client.network.GenesisHash {
 		return fmt.Errorf("%w: it does not serve %s; its first block is %v", errWrongNetwork, s.client.network.Name, first)
 	}
-	s.client.update(func() {
-		if s.ctx.Err() == nil {
-			s.server.greeting = &quote{rateOf(estimate), tip.Height}
-		}
-	})
+	if !s.isChecked() {
+		s.setGreeting(quote{rate: rateOf(estimate), height: tip.Height})
+	}
 	s.noticeMu.Lock()
 	defer s.noticeMu.Unlock()
 	if s.tip == nil { // A notification is newer.
 		s.tip = tip
 	}
 	return nil
+}
+
+func (s *session) setGreeting(q quote) {
+	s.client.update(func() {
+		if s.ctx.Err() == nil {
+			s.server.greeting = &q
+		}
+	})
 }
 
 func (s *session) notify(m message) {
@@ -223,7 +231,9 @@ func (s *session) watch() error {
 		}
 		// A server tells of a block before it tells of the scripts in it. This round trip usually lets those come first.
 		if err == nil && (tip != followed || time.Since(priced) >= feesEvery) {
-			last.estimate, err = s.readEstimate()
+			if last.quote, err = s.readQuote(last.upTo.Height); err == nil && followed == nil && s.isChecked() {
+				s.setGreeting(last.quote)
+			}
 			followed, priced = tip, time.Now()
 		}
 		if err == nil {
