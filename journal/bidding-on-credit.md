@@ -15,16 +15,26 @@ The credit is 5%, and doubles with each of the last five runs that the manual as
 
 This replaced `Backlog`, `LightRun`, `refutedStep`, `lastAttempt` and a bid's record of its run. Nothing is stored.
 
+## What blocks have paid
+
+A coinbase with its Merkle proof shows a block's fees. Divided by a full block's size, that is at least what it cost to get in: a full block's mean is over its minimum, and one with room takes anything.
+So on mainnet each session cuts its server's estimate to four times the highest of the last three, but not under 50 sat/vB (`electrum/paid.go`). The lowest of the three contradicts a lone low estimate.
+That narrows auction-6, bidder-2 and signal-4. The tests are `TestOnMainnetTheLastBlocksBoundAnEstimate` and `TestTheBlocksStandInForAServerThatGoesOff`.
+
+- Each server proves its own estimate, so a liar gains nothing by answering first or by withholding the proof. One that shows an old tip can choose the dearest blocks since the last run, until another is heard.
+- The factor and the floor leave room for an honest estimate that runs ahead of the blocks. A larger jump is followed one block late.
+- It is off on test networks, whose blocks a liar can mine. So it has run only against a miniature mainnet in tests, and never as a real program.
+- It costs two round trips at a start, and a coinbase with its proof for each block, while fees are over 50 sat/vB or another server is missing.
+
 ## What is impossible
 
-- A lone voice cannot be checked. An honest 70 sat/vB beside a server that is off looks exactly like a false one. So does a true 1,000 beside a false 5, and the reverse.
+- Within those bounds, a lone voice cannot be checked. An honest 70 sat/vB beside a server that is off looks exactly like a false one. So does a true 1,000 beside a false 5, and the reverse.
   A phone that first runs near the deadline must pay what is asked or risk the claim. It pays, since a low lie gains the hub the whole amount, and a high one gains it nothing. The bound is then the credit, and at most half.
 - A phone that runs once, early, and never again can lose a claim that costs more than its credit.
 - While no honest server has an estimate, a low liar holds a bid to one doubling for each run, and can have a payment accepted whose prepaid claim is too cheap.
 
 ## Options
 
-- **Evidence from what blocks paid.** A coinbase with its Merkle proof shows a block's fees, and so its mean feerate. That could refute a high liar, but only once a spike is some blocks old. The lab's blocks are nearly empty whatever its market, so no script could have tested it. It was not built.
 - **Ignoring an estimate that the budget cannot pay.** That passes every script with a liar of 5,000 sat/vB, but a liar knows the amount and can ask for just under half.
 - **Spreading the steps over the whole window.** A phone that is opened after a week could then have a fifth of a penalty burnt.
 

@@ -25,6 +25,9 @@ type division struct {
 func divide(ways []Way, rooms []room, amount, feeLimit ln.Msat, maxParts int) []leg {
 	d := division{ways: ways, rooms: rooms}
 	legs := d.parts(amount, feeLimit, amount, maxParts)
+	if legs == nil && d.effort > maxEffort {
+		legs = fill(ways, rooms, amount, feeLimit, maxParts)
+	}
 	// A dear first part can take all the effort. Each of the cheaper sets of ways then still gets one try.
 	for legs == nil && d.effort > maxEffort && len(d.ways) > 1 {
 		dearest := slices.MaxFunc(d.ways, func(a, b Way) int { return cmp.Compare(a.Route.fee(amount), b.Route.fee(amount)) })

@@ -39,7 +39,9 @@ The app first ran after the deadline of an unspent HTLC. The honest server said 
 
 **Fix.** Past the deadline, an estimate that another server contradicts has a credit of 5%. **Test.** `TestALateClaimFollowsOnlyAnEstimateThatNobodyContradicts`.
 
-**Left.** A first run in the last 48 blocks still pays half, as does one to which the liar speaks first. No fix is possible there: the same two estimates could be a true high one and a false low one.
+**On mainnet,** [the last blocks](../bidding-on-credit.md#what-blocks-have-paid) now bound the estimate, so that this claim would bid 62 sat/vB, or about 9,000 sat.
+
+**Left.** Within that bound, and on test networks, a first run in the last 48 blocks still pays up to half. No fix is possible there: the same two estimates and the same blocks could come with a true high one and a false low one.
 `TestOpenBugAHighLiarBurnsHalfOfALateClaim` shows it.
 
 ## auction-7: each move between shards counts a channel's close again

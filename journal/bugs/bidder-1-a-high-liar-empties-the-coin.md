@@ -16,7 +16,10 @@ Past a deadline, each old block that a server showed could double a bid. One tha
 **Tests.** `TestCoinsThatPayTheMarketClaimAPaymentOnOurCommitmentBesideAnyServer`, `TestAPhoneWithACoinPublishesThoughItsEstimatesDiffer`, `TestOldBlocksInSmallStepsDoNotPassForAFastClock`,
 `TestAHighLiarBurnsLittleOfAPunishedPaymentOfOurs` and `TestOnlyACertificatesBeginningIsLeftUnchecked`.
 
-**Cost.** A high liar can still have the child take about three fifths of a small coin, which leaves less for a later rise. With a clock that is over 3 hours wrong, a sweep follows a doubted estimate only to its first limit.
+**Cost.** With a clock that is over 3 hours wrong, a sweep follows a doubted estimate only to its first limit.
 
-**Given up.** A liar whose estimate the phone's coins cannot pay keeps it from publishing, until `close --force`. If that estimate were the true one, publishing could lose the payment, while waiting loses nothing.
-`TestOpenBugAHighLiarKeepsAPhoneFromPublishing` shows it.
+**The rest of bidder-1,** in which one close's claim burnt the coin of another, is [fixed](ferry-2-a-phones-coins-are-shared.md).
+
+**The rest of bidder-2.** A liar whose estimate the phone's coins cannot pay keeps it from publishing or bumping its commitment. On mainnet, [the last blocks](../bidding-on-credit.md#what-blocks-have-paid) now bound that estimate.
+No fix is possible within that bound. Two servers that say 5 and 50 sat/vB give the same inputs whether the market is still 5 or has risen since the last block. In the first case the phone should publish.
+In the second that loses the payment, while waiting loses nothing in either. `TestOpenBugAHighLiarKeepsAPhoneFromPublishing` shows it.

@@ -20,5 +20,13 @@ Of 1,500 networks, only seed 1088 then failed, by a fault of the test: its earli
 **What they do not show.** All channels are online, and a route has at most two hubs. A retryable failure passes where another node's channel may lack the funds, or where the payer is a hub.
 A quote is judged only where every hub can reach the payee at its stated price (see unlisted-35).
 
-**Cost.** A division looks at up to about 10,000 pairs of a way and a channel, so with over nine channels it may miss a set that fits a tight limit. A hub's payment to a customer with two hubs takes one more call to a shard.
-That miss is the open rest of warden-2, and `TestOpenBugASplitOverManyChannelsIsMissedAtItsOwnFee` shows it with twelve channels. A split is found with nine, or with a limit that is 2 sat higher.
+**Cost.** A hub's payment to a customer with two hubs takes one more call to a shard.
+
+## The rest of warden-2
+
+With 16 channels, the division ran out of effort and missed the cheapest split in 80 of 300 random cases. It prices every channel again at each step.
+A second search (`payer/fill.go`) now follows it. That prices each channel once, and takes a hub's channels largest first, so it can try every set of 16 channels, and more if they share hubs. It missed none of the 300.
+The tests are `TestTheCheapestSplitOverSixteenChannelsIsFound` and `TestASplitOverManyChannelsIsFoundAtItsOwnFee`.
+
+No bounded search can end this for any number of channels. If each hub's base fee is in proportion to its channel, a split at the least fee is a solution of subset sum.
+`TestOpenBugASplitOverDozensOfHubsIsMissedAtItsOwnFee` shows that with 32 hubs.

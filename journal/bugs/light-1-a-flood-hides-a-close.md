@@ -19,7 +19,7 @@ and ignores the history. That version drops the calls that a session makes, so t
 
 - A flood of over 32 MB, in a history that the server gives, now only delays the penalty. The order is random, so short runs add up. A server that meters its clients can still make it too slow.
 - If the history is refused, the suspects come from the *marks*: the scripts of both anchors and of the phone's balance, by their histories or else their unspent outputs.
-  The hub must have both lists refused for every mark that its commitment pays. That is two floods where it needed one, or four if the phone had a balance. Once an anchor is swept, only its history need be refused (sifter-3, which has no test of its own).
+  The hub must have both lists refused for every mark that its commitment pays. That is two floods where it needed one, or four if the phone had a balance. Once an anchor is swept, only its history need be refused (sifter-3, `TestOpenBugASweptAnchorIsNoMark`).
 
 With the real programs, a phone punished the first commitment behind a refused history, and behind 45 MB. It punished neither before.
 The tests are `TestASpendIsSiftedFromAFloodThatASessionCannotHold`, `TestASpendFromAScriptWithNoHistoryIsFoundByItsMarks` and `TestALightPhonePunishesAHubThatHasFloodedTheFundingsScript`.
@@ -32,3 +32,8 @@ It costs nothing without a flood. With one, each server gives all of it in each 
 - The phone could store the id of each commitment that it signs, and ask for them all. But the hub makes revoked commitments for nothing, with HTLCs that fail, and each wrong guess is a refusal.
   ElectrumX bans a client after 100 of those, and forgives about 12,000 in two weeks. To find the right one first by its delayed script takes a call for each commitment, which the hub can outnumber too.
   It would also store a record for each payment, and do nothing for the commitments signed so far.
+
+## ferry-6: one flood hid a revoked HTLC's second stage
+
+The model that attacked a light phone's claims found this cheaper form. The hub flooded only the HTLC's script, and swept 4,000,000 sat. HTLC outputs had no marks.
+They now have the delayed script that every second stage pays (`TestTheSecondStageOfARevokedHTLCPaysOneOfItsMarks`), and the finder's script passes. A hub that floods that script too is back at light-1.

@@ -13,5 +13,4 @@
 
 **Test.** `TestAClaimOnCreditPaysTheMarketAtOnceIfOneOfItsCoinsCan` failed without either change. `TestCoinsThatPayTheMarketClaimAPaymentOnOurCommitmentBesideAnyServer` again requires the claim within six blocks.
 
-**Cost.** A part of bidder-1 is open again: a high liar can have one claim spend a whole coin, within its credit. That takes a liar and two closes to lose a payment, and sifter-2 took neither.
-The share's test is now the expected failure `TestOpenBugAHighLiarSpendsACoinThatAnotherCloseNeeds`. No tester has attacked these two changes.
+**Cost.** That reopened a part of bidder-1, until a claim came to [share its coins](ferry-2-a-phones-coins-are-shared.md) only with channels that need them.

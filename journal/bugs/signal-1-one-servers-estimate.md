@@ -20,6 +20,7 @@ This also ends signal-2 to signal-7. The model that attacked the fixes for fees 
 **Cost.** A second independent server that hangs delays the first payment of a run by 6 s, and not 3. One that throttles us makes the waits of short runs fail.
 
 **Left.** Payments now [wait for a slow server](auction-3-five-that-stay-open.md) for up to 20 s. If the honest server throttles the phone or is out of reach, they are accepted on the liar's estimate.
-That cannot be told from a lone honest estimate, so refusing them would let one server's outage stop all payments.
+On mainnet they must now also prepay [what the last blocks have paid](../bidding-on-credit.md#what-blocks-have-paid), which ends that for a spike that is three blocks old.
+No fix is possible for a younger one, or on a test network. The phone then has the same inputs as from a lone honest server in a calm market, so refusing would let one server's outage stop all payments.
 
 Some of these fixes were incomplete: see [daily-1](daily-1-a-disputed-estimate-and-a-false-excuse.md).
