@@ -182,7 +182,9 @@ var lies = []func(r *rand.Rand, market ln.FeeRate) ln.FeeRate{
 	func(_ *rand.Rand, market ln.FeeRate) ln.FeeRate { return market * 9 / 10 },
 	func(*rand.Rand, ln.FeeRate) ln.FeeRate { return ln.SatPerVByte(5000) },
 	func(_ *rand.Rand, market ln.FeeRate) ln.FeeRate { return 3 * market },
-	func(r *rand.Rand, _ ln.FeeRate) ln.FeeRate { return ln.FeeRate(r.IntN(4)) * ln.MinFeeRate << r.IntN(10) },
+	func(r *rand.Rand, _ ln.FeeRate) ln.FeeRate {
+		return ln.FeeRate(r.IntN(4)) * ln.MinFeeRate << r.IntN(10)
+	},
 }
 
 // modestLies is how many of those are never over the market.

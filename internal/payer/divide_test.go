@@ -79,7 +79,9 @@ func cheapestSplit(ways []Way, rooms []room, amount ln.Msat) ln.Msat {
 		route := ways[r.peer[0]].Route
 		all = append(all, choice{route: route, amount: route.largest(r.left, r.left)})
 	}
-	slices.SortFunc(all, func(a, b choice) int { return cmp.Compare(a.route.Hops[0].Policy.FeePPM, b.route.Hops[0].Policy.FeePPM) })
+	slices.SortFunc(all, func(a, b choice) int {
+		return cmp.Compare(a.route.Hops[0].Policy.FeePPM, b.route.Hops[0].Policy.FeePPM)
+	})
 	var cheapest func(all []choice, amount ln.Msat) ln.Msat
 	cheapest = func(all []choice, amount ln.Msat) ln.Msat {
 		if amount == 0 || len(all) == 0 {
