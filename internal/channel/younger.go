@@ -23,6 +23,9 @@ func (r *resolver) passYounger(act *onchain.Result) {
 		c.raise((*events.TimedOut)(&act.Timeouts[i]))
 	}
 	r.bookMissed(shortfall{Height: act.Status.Height, Amount: act.Missed.Msat(), Unrecorded: c.Recovers()})
+	if act.BookedDust > 0 {
+		c.Lately.add(&c.env.Node, act.BookedDust.Msat())
+	}
 }
 
 // tellOwnClaims does so once, before any payout can have brought a preimage.

@@ -173,8 +173,13 @@ func (sw *Switch) keepIfForgotten(in htlcID, preimage *ln.Preimage) {
 	if sw.env.Overrides() == 0 || !sw.channels.Unknown(in.Channel) {
 		return
 	}
-	hash, name := preimage.Hash(), sha256.Sum256(htlc.PaymentID{Channel: in.Channel, HTLC: in.ID}.Prefix())
-	sw.deliver(sw.shardOf(hash[:]), &lostClaim{Preimage: *preimage, Height: sw.channels.Height(), Nonce: binary.BigEndian.Uint64(name[:])})
+	hash := preimage.Hash()
+	sw.deliver(sw.shardOf(hash[:]), &lostClaim{Preimage: *preimage, Height: sw.channels.Height(), Nonce: in.nonce()})
+}
+
+func (in htlcID) nonce() uint64 {
+	name := sha256.Sum256(htlc.PaymentID{Channel: in.Channel, HTLC: in.ID}.Prefix())
+	return binary.BigEndian.Uint64(name[:])
 }
 
 // known returns a preimage of SettledUnseen, or nil. A close does not show an HTLC's id, so any of that channel and hash will do.
@@ -187,7 +192,7 @@ func (l *lostForwards) known(channel ln.ShortID, hash ln.Hash) *ln.Preimage {
 
 func (l *lostForwards) findKnown(channel ln.ShortID, hash ln.Hash) *lostForward {
 	for _, f := range l.byHash[hash] {
-		if f.Known && f.Payer.Channel == channel {
+		if f.Known && f.Payer.Channel == channel && f.From.Channel == 0 {
 			return f
 		}
 	}
@@ -199,7 +204,7 @@ func (sw *Switch) LostForwards() []onchain.LostForward {
 	l := &sw.lost
 	for _, f := range l.all[len(l.listed):] {
 		least, most := sw.PayerRange(&Payout{Amount: f.Amount, MayBePart: f.MayBePart, MayBeFirst: f.MayBeFirst})
-		l.listed = append(l.listed, onchain.LostForward{Preimage: f.Preimage, Hash: f.Preimage.Hash(), Paid: f.Amount.Sat(), Least: least.Sat(), Most: most.Sat(), From: f.From})
+		l.listed = append(l.listed, onchain.LostForward{Preimage: f.Preimage, Hash: f.Preimage.Hash(), Paid: f.Amount.Sat(), Least: least.Sat(), Most: most.Sat(), From: f.From, Booked: f.Known})
 	}
 	return l.listed
 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"slices"
 
+	"harborlane.example/spliced/internal/format"
 	"harborlane.example/spliced/internal/groups/feed"
 	"harborlane.example/spliced/internal/groups/group"
 	"harborlane.example/spliced/internal/groups/keyspace"
@@ -11,6 +12,7 @@ import (
 	"harborlane.example/spliced/internal/htlc"
 	"harborlane.example/spliced/internal/ledger"
 	"harborlane.example/spliced/internal/ln"
+	"harborlane.example/spliced/internal/onchain"
 )
 
 // An override may take a shard back to before the incoming HTLC of a trampoline relay, whose parts other shards have paid. That shard
@@ -84,9 +86,27 @@ func (l *lostRelays) book(r *partResult) {
 	}
 	(*Switch)(l).SettledUnseen(part.Of.Channel, part.Of.HTLC, *preimage)
 	f := l.lost.findKnown(part.Of.Channel, preimage.Hash())
-	if !slices.ContainsFunc(f.Booked, func(origin []byte) bool { return bytes.Equal(origin, r.Origin) }) {
-		f.Booked = append(f.Booked, bytes.Clone(r.Origin))
-		l.post(f, part.Amount)
+	if slices.ContainsFunc(f.Booked, func(origin []byte) bool {
+		booked := htlc.ReadPart(origin)
+		return bytes.Equal(origin, r.Origin) || booked.Of == part.Of && booked.Number == copyNumber && part.Number == copyNumber
+	}) {
+		return
+	}
+	f.Booked = append(f.Booked, bytes.Clone(r.Origin))
+	l.post(f, part.Amount)
+	if in := (htlcID{Channel: part.Of.Channel, ID: part.Of.HTLC}); part.Number == copyNumber && part.Amount.Sat() < onchain.DustLimit && format.Active() >= 8 {
+		// As with a payee's receipt, the close will give the payer the preimage that no claim can show it.
+		(*Switch)(l).keepLostForward(lostForward{
+			Preimage: *preimage, Amount: part.Amount, Height: l.channels.Height(), Relayed: true, Payer: in, Known: true, Nonce: in.nonce(),
+			From: onchain.Source{Channel: in.Channel, HTLC: in.ID},
+		})
+	}
+}
+
+// bookDust treats the resolution of a forward as its second copy, if no close could collect that.
+func (l *lostRelays) bookDust(r *resolution) {
+	if amount := r.Amount + r.Fee; amount.Sat() < onchain.DustLimit && l.env.Overrides() > 0 {
+		l.book(&partResult{Origin: copyOf(&htlc.Settled{Channel: r.HTLC.Channel, ID: r.HTLC.ID, Amount: amount}).Origin, Outcome: r.Outcome})
 	}
 }
 

@@ -342,21 +342,36 @@ func (sw *Switch) mayHavePaid(pay *op.Pay) bool {
 	return sw.review != nil && pay.Issued != 0 && pay.Issued <= sw.review.restoredBy().Unix() && sw.env.Get(hashKey(keyspace.Payments, pay.Hash)) == nil
 }
 
-// payeeClockSlack is how far ahead of ours a payee's clock is allowed to be.
-const payeeClockSlack = 30 * time.Minute
+const (
+	// payeeClockSlack is how far ahead of ours any payee's clock is allowed to be.
+	payeeClockSlack = 30 * time.Minute
+	// wrongZone is the same for a payee that has refused its invoice, as it would a paid one.
+	wrongZone = 26 * time.Hour
+	// usualSkew is how far in the future an invoice may be dated before its date says nothing.
+	usualSkew = time.Minute
+)
 
-// mayPredate reports whether an invoice that is dated after a restore may have been made before it.
+// mayPredate reports whether an invoice that is dated after a restore may have been made before it, if its payment fails with that code.
 // It is safe to try, since a payee refuses a paid invoice. But a failure does not show that it is unpaid.
-// A node from its seed is left out: it has no channel yet, so its user would meet that doubt at every first payment.
-func (sw *Switch) mayPredate(pay *op.Pay) bool {
-	return sw.review != nil && !sw.review.FromSeed && pay.Issued != 0 && pay.Issued <= sw.review.restoredBy().Add(payeeClockSlack).Unix()
+// A node from its seed gets no plain slack: it has no channel yet, so its user would meet that doubt at every first payment.
+func (sw *Switch) mayPredate(issued int64, begun time.Time, failure op.Code) bool {
+	r, date := sw.review, time.Unix(issued, 0)
+	switch {
+	case r == nil || issued == 0 || failure.Retryable():
+		return false
+	case sw.Forgetful() && date.Sub(begun) > usualSkew:
+		return true
+	case failure == op.Rejected:
+		return date.Sub(r.restoredBy()) <= wrongZone
+	}
+	return !r.FromSeed && date.Sub(r.restoredBy()) <= payeeClockSlack
 }
 
 // predatesField marks the failure of a payment that is unknown only because its invoice mayPredate a restore.
 const predatesField = "invoice"
 
 func errMayPredate(failure *op.Error) *op.Error {
-	err := op.Errorf(op.OutcomeUnknown, "this try has failed (%s: %s), but the invoice is dated so soon after the node's restore that its lost state may have paid it", failure.Code, failure.Message)
+	err := op.Errorf(op.OutcomeUnknown, "this try has failed (%s: %s), but the invoice may be older than the node's restore, so its lost state may have paid it", failure.Code, failure.Message)
 	err.Field = predatesField
 	return err
 }

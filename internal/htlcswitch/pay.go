@@ -130,7 +130,7 @@ func (sw *Switch) pay(c *group.Call, pay *op.Pay) {
 		sw.await(p, c)
 		request := *pay
 		request.Key, request.Bind = "", nil
-		if !sw.mayPredate(pay) {
+		if !sw.mayPredate(pay.Issued, p.Created, op.Rejected) {
 			request.Issued = 0
 		}
 		p.Status, p.Failure, p.Ended, p.Flight = op.PaymentPending, nil, time.Time{}, &flight{Request: &request}
@@ -308,7 +308,7 @@ func (sw *Switch) attemptEnded(a attemptID, o htlc.Outcome) {
 }
 
 func (sw *Switch) finish(p *payment, status op.PaymentStatus) {
-	repeated, predates := sw.mayBeRepeated(p), p.Flight != nil && sw.mayPredate(p.Flight.Request)
+	repeated, flight := sw.mayBeRepeated(p), p.Flight
 	p.Status, p.Ended, p.Flight = status, sw.env.Now(), nil
 	if status == op.PaymentSucceeded {
 		sw.clearer.received += p.Amount + p.Fee
@@ -317,7 +317,7 @@ func (sw *Switch) finish(p *payment, status op.PaymentStatus) {
 		p.Fee = 0
 		if repeated {
 			p.Status, p.Failure = op.PaymentUnknown, errMayBeRepeated
-		} else if predates && !p.Failure.Code.Retryable() {
+		} else if flight != nil && sw.mayPredate(flight.Request.Issued, p.Created, p.Failure.Code) {
 			p.Status, p.Failure = op.PaymentUnknown, errMayPredate(p.Failure)
 		} else if len(sw.waiting[p.Hash]) == 0 {
 			sw.cfg.Refusals.Failed(p.Hash, p.Failure)

@@ -56,6 +56,7 @@ func (c *carrier) resolve(from group.Index, r *resolution) {
 	}
 	if r.Amount != 0 {
 		sw.cfg.PaidIn(r.HTLC.Channel, r.Amount, r.Fee)
+		(*lostRelays)(sw).bookDust(r)
 	}
 	untold := sw.resolve(r.HTLC.Channel, r.HTLC.ID, r.Outcome)
 	if untold != nil && from != sw.env.Self() {

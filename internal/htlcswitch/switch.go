@@ -262,6 +262,9 @@ func (sw *Switch) Call(c *group.Call) bool {
 // Tick runs once in each Step, before the mail is flushed. It returns when it next needs one.
 func (sw *Switch) Tick() (wake time.Time) {
 	sw.clearer.learn(sw.box.LatestEra())
+	if sw.box.TakeProofOfLoss() {
+		sw.beginReview()
+	}
 	sw.expireInvoices()
 	sw.reviewSome()
 	sw.seekOrphans()

@@ -241,6 +241,8 @@ type Result struct {
 	// Missed adds up those that were given to CollectYounger, and that the peer has now taken back for good, and our offers
 	// that have expired beyond our reach. It is negative for such an offer that is no loss after all.
 	Missed ln.Sat
+	// BookedDust adds up the lost forwards that have turned out to have no output, and that the books have as a loss already.
+	BookedDust ln.Sat
 	// Timeouts has each of a stale channel's, once.
 	Timeouts []Timeout
 	// Needs are for wallet.Lend, under one owner. Each must get exactly one Grant.

@@ -50,7 +50,12 @@ func (t *turn) findPaidIncoming(forwards []LostForward) {
 			at, s.PaidIncoming = len(s.PaidIncoming), append(s.PaidIncoming, PaidIncoming{ID: id, Preimage: f.Preimage})
 		}
 		if at >= 0 && t.hasNoOutput(f) && !slices.Contains(u.Dust, id) {
-			s.PaidIncoming[at].Dust, u.Dust, t.result.Missed = true, append(u.Dust, id), t.result.Missed+f.Paid
+			s.PaidIncoming[at].Dust, u.Dust = true, append(u.Dust, id)
+			if f.Booked {
+				t.result.BookedDust += f.Paid
+			} else {
+				t.result.Missed += f.Paid
+			}
 		}
 	}
 }

@@ -16,6 +16,8 @@ type LostForward struct {
 	Paid        ln.Sat
 	Least, Most ln.Sat
 	From        Source
+	// Booked says that the books have it as a loss already.
+	Booked bool
 }
 
 // Work is counted in comparisons of amounts. A Step makes some 16,000 scripts, of about 2 µs each, and beyond that

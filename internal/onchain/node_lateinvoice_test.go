@@ -13,13 +13,13 @@ import (
 )
 
 // retryLateInvoice restores the payer, and repeats a payment whose payee's clock is ahead.
-func (w *town) retryLateInvoice(old rig.Disk, p *rig.Payment, ahead time.Duration) op.PaymentStatus {
+func (w *town) retryLateInvoice(old rig.Disk, p *rig.Payment, ahead, after time.Duration) op.PaymentStatus {
 	pay := *p.Request.(*op.Pay)
 	pay.Issued = w.Now().Add(ahead).Unix()
 	w.payer.RollBack(old)
 	w.payer.Recover()
 	w.Heal()
-	w.Sim.Skip(time.Minute)
+	w.Sim.Skip(after)
 	return rig.Ask[op.Payment](w.payer.Node, &pay).Status
 }
 
@@ -28,7 +28,7 @@ func TestARetryOfAPaymentThatThePeerNamesIsUnknownWhateverItsInvoicesDate(t *tes
 	w := newPhoneTown(t)
 	old := w.payer.Backup()
 	p, _ := w.hold(stake)
-	require.Equal(t, op.PaymentUnknown, w.retryLateInvoice(old, p, 10*time.Hour))
+	require.Equal(t, op.PaymentUnknown, w.retryLateInvoice(old, p, 10*time.Hour, time.Minute))
 	p.Settle()
 	w.Mine(20)
 	require.NotEqual(t, op.PaymentFailed, w.status(w.payer, p))
@@ -41,7 +41,7 @@ func TestARetryOfAFinishedPaymentIsUnknownIfItsPayeesClockIsALittleAhead(t *test
 	p := w.payer.Pay(w.payee, stake.Msat())
 	p.Succeeds()
 	w.Run()
-	require.Equal(t, op.PaymentUnknown, w.retryLateInvoice(old, p, 10*time.Minute))
+	require.Equal(t, op.PaymentUnknown, w.retryLateInvoice(old, p, 10*time.Minute, time.Minute))
 }
 
 func TestAnInvoiceFromJustAfterARestoreCanBeTriedAgain(t *testing.T) {
@@ -64,13 +64,44 @@ func TestAnInvoiceFromJustAfterARestoreCanBeTriedAgain(t *testing.T) {
 	require.Equal(t, op.PaymentSucceeded, rig.Answer[op.Payment](w.World, call).Status)
 }
 
-func TestOpenBugARetryOfAFinishedPaymentFailsIfItsPayeesClockIsHoursAhead(t *testing.T) {
+func TestARetryOfAFinishedPaymentIsUnknownWhileItsInvoiceIsDatedInTheFuture(t *testing.T) {
 	t.Parallel()
 	w := newPhoneTown(t)
 	old := w.payer.Backup()
 	p := w.payer.Pay(w.payee, stake.Msat())
 	p.Succeeds()
 	w.Run()
-	status := w.retryLateInvoice(old, p, 10*time.Hour)
+	require.Equal(t, op.PaymentUnknown, w.retryLateInvoice(old, p, 10*time.Hour, time.Minute))
+}
+
+func TestARetryThatAPayeeInAnotherTimeZoneRefusesIsUnknown(t *testing.T) {
+	t.Parallel()
+	w := newPhoneTown(t)
+	old := w.payer.Backup()
+	p := w.payer.Pay(w.payee, stake.Msat())
+	p.Succeeds()
+	w.Run()
+	w.payer.RollBack(old)
+	w.payer.Recover()
+	w.Heal()
+	w.Sim.Skip(2 * time.Hour)
+	w.Open(w.hub, rig.Capacity, rig.Half.Msat(), w.payer.Node)
+	w.Heal()
+	pay := *p.Request.(*op.Pay)
+	pay.Issued, pay.Channel = w.Now().Add(-time.Hour).Unix(), 0
+	call := w.payer.Call(&pay)
+	w.Advance(time.Second)
+	require.Equal(t, op.PaymentUnknown, rig.Answer[op.Payment](w.World, call).Status)
+}
+
+// By then the invoice has the bytes of a new one.
+func TestOpenBugARetryOfAFinishedPaymentFailsIfItsPayeesClockIsOverADayAhead(t *testing.T) {
+	t.Parallel()
+	w := newPhoneTown(t)
+	old := w.payer.Backup()
+	p := w.payer.Pay(w.payee, stake.Msat())
+	p.Succeeds()
+	w.Run()
+	status := w.retryLateInvoice(old, p, 30*time.Hour, 30*time.Hour)
 	openbugs.Expect(t, "dates-1", status != op.PaymentFailed, "a payment that was made does not read as failed", status)
 }

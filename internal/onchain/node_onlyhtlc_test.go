@@ -2,6 +2,7 @@ package onchain_test
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -124,4 +125,32 @@ func (w *town) losesSettledForward(old rig.Disk, amount ln.Sat) *rig.Payment {
 	w.Heal()
 	w.Mine(10)
 	return p
+}
+
+// The payee's shard has lost nothing, and its letter is still in the mail.
+func TestADustForwardThatThePayersShardHasLostIsOneLoss(t *testing.T) {
+	t.Parallel()
+	for _, payer := range []string{"seems present", "offline"} {
+		t.Run(payer, func(t *testing.T) {
+			t.Parallel()
+			w := newTown(t)
+			old := w.hub.Backup()
+			p := w.payer.Hold(w.payee, 300_000)
+			w.Advance(time.Second)
+			w.payer.Far.Out.Hold()
+			if payer == "offline" {
+				w.payer.Wire.Cut()
+			}
+			p.Settle()
+			w.Run()
+			w.payer.Wire.Cut()
+			w.payer.Far.Out.Release()
+			w.hub.OverrideOne(w.payer.Far.Shard(), old)
+			w.Heal()
+			w.Mine(20)
+			require.Equal(t, op.PaymentSucceeded, w.status(w.payer, p))
+			require.InDelta(t, -300_000, int64(w.exported(w.payer.Far)[ledger.Loss]), 2000)
+			require.NotEmpty(t, w.payer.Far.View().Alarm)
+		})
+	}
 }

@@ -468,3 +468,35 @@ func TestAForwardThatThePayersOverriddenShardRepeatsIsPaidAndBookedOnce(t *testi
 		})
 	}
 }
+
+func TestTheMailProvesThatAnOverrideHasLostTheRepeatOfAFailedPayment(t *testing.T) {
+	t.Parallel()
+	for want, repeated := range map[op.PaymentStatus]bool{op.PaymentUnknown: true, op.PaymentFailed: false} {
+		t.Run(string(want), func(t *testing.T) {
+			t.Parallel()
+			w := newTown(t)
+			pay := op.Pay{Key: "once", Payee: w.payee.ID, Keysend: new(ln.Preimage), Amount: 1000, FinalDelta: 200}
+			for pay.Keysend[0] == 0 || w.hub.ShardOf(pay.Hash[:]) == w.payee.Far.Shard() {
+				pay.Keysend[0]++
+				pay.Hash = pay.Keysend.Hash()
+			}
+			shard := w.hub.ShardOf(pay.Hash[:])
+			try := func() op.PaymentStatus {
+				call := shard.Call(new(pay))
+				w.Advance(5 * time.Minute)
+				return rig.Answer[op.Payment](w.World, call).Status
+			}
+			w.payee.Wire.Cut()
+			require.Equal(t, op.PaymentFailed, try())
+			old := w.hub.Backup()
+			if repeated {
+				w.Heal()
+				require.Equal(t, op.PaymentSucceeded, try())
+			}
+			w.payee.Stop()
+			w.hub.OverrideOne(shard, old)
+			w.Advance(time.Second)
+			require.Equal(t, want, shard.Ask(&op.GetPayment{Hash: pay.Hash}).(*op.Payment).Status)
+		})
+	}
+}

@@ -10,7 +10,7 @@
 
 The corners are new, and not changes to old ones, so that pinned seeds keep their scenes. **Test.** `TestRepeatsAndLossyOverridesKeepThePromises`.
 
-**Results.** `repeats` passed 112 seeds, with 215 second payers. `lossy-overrides` passed 167 of 168, with 88 overrides. In seed 115 the hub had no row for a lost forward of 88 sat from a payer with no claim window, which is the rest of unlisted-37.
+**Results.** `repeats` passed 112 seeds, with 215 second payers. `lossy-overrides` passed 167 of 168, with 88 overrides. In seed 115 the hub had no row for a lost forward of 88 sat, which [has been mended](unlisted-37-a-lost-forward-that-was-dust.md).
 
 After 21 of those overrides the hub's export differed in its channels. That was override-6. It is [mended](../one-shard-goes-back.md#the-books), and its allowance has gone, like that for merge-1 (checks-5).
 A second payer comes only once the first has succeeded, since the judge follows one payer for each hash.

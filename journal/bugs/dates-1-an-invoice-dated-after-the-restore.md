@@ -14,7 +14,11 @@
 So an invoice that is dated within half an hour after the restore is tried, which is safe because its payee refuses a paid one. Only its final failure becomes `unknown`, and another key may try it again.
 See `TestARetryOfAFinishedPaymentIsUnknownIfItsPayeesClockIsALittleAhead` and `TestAnInvoiceFromJustAfterARestoreCanBeTriedAgain`.
 
-**Still open.** A payee's clock can be further ahead (`TestOpenBugARetryOfAFinishedPaymentFailsIfItsPayeesClockIsHoursAhead`). No margin covers every clock, and such an invoice has the bytes of a new one.
+**A third fix** takes two more signs, also after a restore from the seed. An invoice that is dated over a minute in the future shows that its date means nothing. And a payee refuses a paid invoice,
+so `rejected` gets a margin of 26 hours, which covers any wrong time zone. See `TestARetryOfAFinishedPaymentIsUnknownWhileItsInvoiceIsDatedInTheFuture` and `TestARetryThatAPayeeInAnotherTimeZoneRefusesIsUnknown`.
+
+**No fix is possible for the rest** (`TestOpenBugARetryOfAFinishedPaymentFailsIfItsPayeesClockIsOverADayAhead`). Once its date has passed, an old invoice from a fast clock has the bytes of a new one from a true clock.
+The restored disk is the same in both cases, and so is the failure: BOLT 4 has one code for a paid invoice and a cancelled one. One must read `unknown` and the other `failed`. Any margin only moves the line, and with no line no payment could ever fail again.
 A retryable failure also stays `failed`, so that clients go on to the final answer.
 
-**Cost.** For those 30 days, each new payment of the node's own looks through its shard's active channels. A new invoice of that half hour reads `unknown` where it has only failed.
+**Cost.** For those 30 days, each new payment of the node's own looks through its shard's active channels. A new invoice within those margins reads `unknown` where it has only failed.

@@ -19,7 +19,7 @@ These were known in 0.4.0, except disks-6, which was found by the model that att
 | unlisted-19 | Refuse to start if the mark cannot be written | A node that does not run punishes no cheat. A folder that fails for the whole run can witness nothing | `TestOpenBugARunThatCannotWriteItsMarkIsMissedByIt` |
 | unlisted-19 | Flush a cluster's mark with its log | A hung state folder would then stop the machine. A snapshot of the last second matters only if two are restored after a power cut | None |
 | known-21 | Let a matching mark vouch for a disk | A snapshot of a whole host matches too, so one restored host could lose confirmed records. Four machines now get four replicas | `TestOpenBugTwoIntactDisksWaitForAThirdMachine` |
-| unlisted-36 | Review all statuses at an override | One that lost nothing leaves the same records, and would then disown every open invoice and take back every failure. The review follows the first peer's proof | `TestOpenBugAnOverrideKeepsAFailureThatItsLostRecordsRepeated` |
+| unlisted-36 | Review all statuses at an override | One that lost nothing leaves the same records, and would then disown every open invoice and take back every failure. The review follows [the first proof](unlisted-36-statuses-after-an-override.md) | `TestOpenBugAnOverrideKeepsAFailureThatItsLostRecordsRepeated` |
 | unlisted-29 | Punish while a survey waits | That needs a shard that reads blocks and signs nothing else, for slots that it may not own | `TestOpenBugAnOverriddenShardPunishesNothingWhileItsSurveyWaits` |
 | unlisted-47 | Merge shards of different histories under a new count | Every channel of both would become suspect, at a step that promises to change nothing | `TestOpenBugShardsCannotMergeAfterAnOverrideOfOne` |
 | unlisted-28 | Drop a lost zone's voters at once | A short outage of a zone would then copy all its replicas twice, and the group could not lose another zone meanwhile | `TestOpenBugWithAZoneLostARestartStopsTheGroup` |

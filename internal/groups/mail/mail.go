@@ -62,8 +62,9 @@ type Box struct {
 	env group.Env
 	// overrides is the group's count of them, once its links have been loaded.
 	overrides uint32
-	// latestEra is the latest of either end of any link.
+	// latestEra is the latest of either end of any link, and lost says that one has proof of a loss.
 	latestEra uint64
+	lost      bool
 	// links is by group, and nil for one that there has been no mail with.
 	links []*link
 	// busy lists the links that have something to do, now or later.
@@ -118,7 +119,7 @@ func Open(env group.Env) *Box {
 	b.overrides = env.Overrides()
 	for _, e := range b.busy {
 		e.link.past.begin(b.overrides, e.link.end(), env.Now())
-		b.noteEras(e.link)
+		b.notePast(e.link)
 	}
 	b.markUnacknowledged()
 	return b
@@ -132,7 +133,7 @@ func (b *Box) touch(peer group.Index) *link {
 	if l == nil {
 		l = newLink(b.env.Self(), peer, b.env.Now())
 		l.past.begin(b.overrides, 0, b.env.Now())
-		b.noteEras(l)
+		b.notePast(l)
 		b.links[peer] = l
 	}
 	prefetch.Value(l)
@@ -240,8 +241,8 @@ func (b *Box) Receive(m *group.Message, handle func(from group.Index, body any))
 	fresh := l.receive(p, b.env.Now())
 	if l.past.stored.Theirs != era { // That group may have acted on our letters in records that it has lost.
 		b.markUnacknowledged()
-		b.noteEras(l)
 	}
+	b.notePast(l)
 	for i, letter := range fresh {
 		b.wrote = true
 		b.take(numbered{From: m.From, Number: l.expected - uint64(len(fresh)-i), Letter: letter}, handle)

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"harborlane.example/spliced/internal/codec"
+	"harborlane.example/spliced/internal/format"
 )
 
 // An override can take one group back and leave the others. It then waits for letters that their sender has
@@ -25,6 +26,8 @@ type overrides struct {
 	Cuts  []cut  `cbor:"2,keyasint"`
 	// Theirs is the peer's era that the expected number belongs to.
 	Theirs uint64 `cbor:"3,keyasint"`
+	// Lost says that the group had acknowledged letters which it has no record of, and has yet to act on that. It came with format 8.
+	Lost bool `cbor:"4,keyasint,omitzero"`
 }
 
 // past is a link's knowledge of overrides.
@@ -69,7 +72,24 @@ func (p *past) begin(count uint32, next uint64, now time.Time) {
 // LatestEra names the latest override of this group or of any that it has heard from, or is zero.
 func (b *Box) LatestEra() uint64 { return b.latestEra }
 
-func (b *Box) noteEras(l *link) { b.latestEra = max(b.latestEra, l.past.era(), l.past.stored.Theirs) }
+func (b *Box) notePast(l *link) {
+	b.latestEra, b.lost = max(b.latestEra, l.past.era(), l.past.stored.Theirs), b.lost || l.past.stored.Lost
+}
+
+// TakeProofOfLoss reports, once, that another group's mail has shown an override of this one to have lost confirmed records.
+func (b *Box) TakeProofOfLoss() bool {
+	if !b.lost {
+		return false
+	}
+	b.lost = false
+	for _, l := range b.links {
+		if l != nil && l.past.stored.Lost {
+			b.touch(l.peer)
+			l.past.stored.Lost, l.past.unsaved = false, true
+		}
+	}
+	return true
+}
 
 func (p *past) eras() eras {
 	e := eras{Mine: p.era(), Yours: p.stored.Theirs}
@@ -100,7 +120,7 @@ func (l *link) realign(p *packet) bool {
 		past.stored.Theirs, past.unsaved = theirs, true
 	}
 	if p.Oldest && p.First > l.expected && past.era() != 0 {
-		l.expected, past.unsaved = p.First, true
+		l.expected, past.unsaved, past.stored.Lost = p.First, true, format.Active() >= 8
 	}
 	return true
 }
