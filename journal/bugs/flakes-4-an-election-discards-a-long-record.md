@@ -39,3 +39,13 @@ At first every message of over 32 KiB earned them, which kept a slow leader in i
 Size cannot tell a backlog from one record, but repetition can. A message of up to 1 MiB now earns them if no message on its link has been slow in the last 5 s. So one record crosses, and a backlog puts off its election only for its first message.
 If a second record follows at once and is discarded, it is the first on the next leader's links. `TestAShorterRecordOnASlowerLinkIsCommitted` has the scene of the expected failure, and `TestOnASlowLinkABacklogIsReportedOnlyForItsFirstMessage` the other side.
 The cost is that a slow leader can keep its lead for as long as that first message takes.
+
+## A backlog of long records
+
+**Fixed.** Every message of over 1 MiB still earned keepalives, so a slow leader whose records were all that long kept its lead. Such a message is now part of a run like any other, unless it is twice as long as all before it.
+`TestASlowLeaderWhoseEveryRecordIsLongLosesItsLead` had no election in 60 s before, and takes 9 s now.
+
+**What failed.** That rule alone brought the first bug back where all links are slow. Four records of 2 MiB at 1 MB a second took four elections and 42 s, against none and 10 s.
+So a machine remembers for 10 minutes which links were slow for a long message, and gives the keepalives if another machine would be no faster (`TestARunOfLongRecordsIsCommittedThoughEveryLinkIsSlow`).
+
+**Cost.** Those four records now take one election and 23 s. A slow leader keeps its lead if a second machine's links were as slow in the last 10 minutes.

@@ -16,4 +16,4 @@ On the real programs the scene failed again without the fix. With it, another ma
 
 **What was rejected.** Giving no keepalives to a machine that calls itself slow, since that word waits behind the backlog too.
 
-**What remains.** By the code, a slow leader whose every record has over 1 MiB keeps its lead. In 0.4.0 that took records of over 4 MiB.
+A backlog of records of over 1 MiB was [mended later](flakes-4-an-election-discards-a-long-record.md#a-backlog-of-long-records).

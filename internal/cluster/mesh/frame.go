@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"io"
+	"sync/atomic"
 	"time"
 )
 
@@ -25,10 +26,13 @@ const (
 const (
 	// A message of over longMessage is given its memory once a sixteenth of it has come.
 	longMessage = 4 << 20
-	// A leader's backlog is a run of messages of up to ordinaryMessage, and must not put off the election that replaces it.
-	// So one of those is reported only if none has been slow for calmTime.
+	// A leader's backlog is a run of slow messages, and must not put off the election that replaces it. So a message is reported
+	// only if none has been slow for calmTime. One of over ordinaryMessage has two more excuses: see reports.
 	ordinaryMessage = 1 << 20
 	calmTime        = 5 * time.Second
+	// A link that takes crawlTime over one of those counts as slow for crawlMemory.
+	crawlTime   = 500 * time.Millisecond
+	crawlMemory = 10 * time.Minute
 	// Each stride of a message is reported, if that is long, or has been on its way for slowMessage. A link that trickles earns too few reports.
 	stride      = 32 << 10
 	slowMessage = 100 * time.Millisecond
@@ -56,8 +60,27 @@ type frameReader struct {
 	in *bufio.Reader
 	// advance is told of the progress of a message that holds up the heartbeats behind it.
 	advance func(route)
-	// slowAt is when a message was last slow.
-	slowAt time.Time
+	// slowAt is when a message was last slow, and longest the size of the longest slow one in that run.
+	slowAt  time.Time
+	longest uint64
+	from    int
+	crawls  *crawls
+}
+
+// crawls has when each machine's link last took crawlTime over a message of more than ordinaryMessage.
+type crawls [MaxMachines]atomic.Pointer[time.Time]
+
+// reports excuses a message that dwarfs the rest of its run, and any if another machine would be no faster as the leader.
+func (f *frameReader) reports(size uint64) bool {
+	if f.longest == 0 || size <= ordinaryMessage {
+		return f.longest == 0
+	}
+	for machine := range f.crawls {
+		if at := f.crawls[machine].Load(); machine != f.from && at != nil && time.Since(*at) < crawlMemory {
+			return true
+		}
+	}
+	return size > 2*f.longest
 }
 
 func (f *frameReader) next() (r route, message []byte, err error) {
@@ -98,7 +121,10 @@ func (f *frameReader) readMessage(r route, size uint64) (message []byte, err err
 		return message, err
 	}
 	began := time.Now()
-	reported := size > ordinaryMessage || began.Sub(f.slowAt) >= calmTime
+	if began.Sub(f.slowAt) >= calmTime {
+		f.longest = 0
+	}
+	reported := f.reports(size)
 	for have, total := 0, int(size); have < total; have = len(message) {
 		if have == cap(message) {
 			room := total
@@ -111,11 +137,17 @@ func (f *frameReader) readMessage(r route, size uint64) (message []byte, err err
 		if _, err := io.ReadFull(f.in, message[have:]); err != nil {
 			return nil, err
 		}
-		if now := time.Now(); total > longMessage || now.Sub(began) >= slowMessage {
-			if f.slowAt = now; reported {
-				f.advance(r)
-			}
+		now := time.Now()
+		slow := now.Sub(began) >= slowMessage
+		if slow {
+			f.slowAt, f.longest = now, max(f.longest, size)
 		}
+		if reported && (slow || total > longMessage) {
+			f.advance(r)
+		}
+	}
+	if size > ordinaryMessage && time.Since(began) >= crawlTime {
+		f.crawls[f.from].Store(new(time.Now()))
 	}
 	return message, nil
 }

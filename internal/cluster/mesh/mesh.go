@@ -75,6 +75,7 @@ type Mesh struct {
 	serveSide sync.Map // Purpose to func(net.Conn)
 	formats   atomic.Pointer[Formats]
 	address   atomic.Uint64 // as in hello
+	crawls    crawls
 }
 
 // Start begins to accept and to dial.
@@ -242,7 +243,7 @@ func (m *Mesh) serve(raw net.Conn, handshakes <-chan struct{}) {
 			m.link(r.machine).advanced.Store(true)
 		}
 	}
-	frames := frameReader{in: bufio.NewReaderSize(in, 64<<10), advance: advance}
+	frames := frameReader{in: bufio.NewReaderSize(in, 64<<10), advance: advance, from: from, crawls: &m.crawls}
 	for {
 		r, message, err := frames.next()
 		if r.kind == risen {

@@ -5,10 +5,12 @@ import (
 	"fmt"
 	"net"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"harborlane.example/spliced/internal/cluster/replica"
+	"harborlane.example/spliced/internal/groups/group"
 )
 
 // narrow carries about so many bytes a second.
@@ -56,5 +58,50 @@ func TestAShorterRecordOnASlowerLinkIsCommitted(t *testing.T) {
 				return !slices.ContainsFunc(c.hosts, func(h *replica.Host) bool { return h.Status()[0].Term > before.Term }), stalled.Load()
 			})
 		})
+	}
+}
+
+// throttled is narrow while its machine is the slow one.
+type throttled struct {
+	narrow
+	slow func() bool
+}
+
+func (c throttled) Write(b []byte) (int, error) {
+	if c.slow() {
+		return c.narrow.Write(b)
+	}
+	return c.Conn.Write(b)
+}
+
+func TestASlowLeaderWhoseEveryRecordIsLongLosesItsLead(t *testing.T) {
+	t.Parallel()
+	var slow [3]atomic.Bool
+	c := newCluster(t, 3, 1, func(cfg *replica.Config) {
+		dial, self := cfg.Dial, cfg.Self
+		cfg.Dial = func(ctx context.Context, addr string) (net.Conn, error) {
+			conn, err := dial(ctx, addr)
+			return throttled{narrow{conn, 2e5}, slow[self].Load}, err
+		}
+	})
+	c.allSettled()
+	leader := c.settled(0)[0].Leader
+	slow[leader].Store(true)
+	for n := range 20 { // They would take over two minutes to cross.
+		c.hosts[leader].Submit(shard(0), &group.Message{Body: &put{number(n), make([]byte, 1400<<10)}})
+		time.Sleep(20 * time.Millisecond)
+	}
+	other := c.hosts[(leader+1)%3]
+	eventually(t, "another machine leads", func() bool {
+		now, ok := other.Leader(shard(0))
+		return ok && now != leader
+	})
+}
+
+func TestARunOfLongRecordsIsCommittedThoughEveryLinkIsSlow(t *testing.T) {
+	t.Parallel()
+	c := onNarrowLinks(t, 1e6)
+	for n := range 4 {
+		call(t, c.hosts[0], shard(0), &put{number(n), make([]byte, 2<<20)})
 	}
 }
