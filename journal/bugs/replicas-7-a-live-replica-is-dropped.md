@@ -10,3 +10,6 @@ Found by the models that tested replicas and the operator's tools.
 | fringe-3 | A directory that was copied over an earlier copy was called corrupt, for the gap after that copy's old segments | Segments that the state no longer needs are passed over, and deleted | `TestADirectoryThatIsCopiedOverAnEarlierCopyOfItselfOpens` |
 
 They cost nothing. A drain still needs most machines in reach, since the others may be draining this side.
+
+**The rest of replicas-10 is fixed.** If 0.4.0 had accepted the count, a drain that could never end was still accepted after the upgrade. It is now judged by the groups' real voters too (`TestADrainEndsOrIsRefusedUnderACountThatTheZonesCannotHold`).
+A drain that 0.4.0 has itself accepted cannot end by any rule: the three machines that would remain give one zone a majority, which no move may do. `cluster status` now says so, and it ends once a machine is added to that zone.

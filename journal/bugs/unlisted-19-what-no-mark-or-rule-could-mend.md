@@ -1,4 +1,4 @@
-# unlisted-19, known-4, known-21, probe-4, unlisted-28, unlisted-29, unlisted-36, unlisted-47, disks-6: what is left, and why
+# unlisted-19, known-4, known-21, probe-4, unlisted-29, unlisted-36, unlisted-47, disks-6: what is left, and why
 
 These were known in 0.4.0, except disks-6, which was found by the model that attacked the fixes for disks.
 
@@ -22,7 +22,6 @@ These were known in 0.4.0, except disks-6, which was found by the model that att
 | unlisted-36 | Review all statuses at an override | One that lost nothing leaves the same records, and would then disown every open invoice and take back every failure. The review follows [the first proof](unlisted-36-statuses-after-an-override.md) | `TestOpenBugAnOverrideKeepsAFailureThatItsLostRecordsRepeated` |
 | unlisted-29 | Punish while a survey waits | That needs a shard that reads blocks and signs nothing else, for slots that it may not own | `TestOpenBugAnOverriddenShardPunishesNothingWhileItsSurveyWaits` |
 | unlisted-47 | Merge shards of different histories under a new count | Every channel of both would become suspect, at a step that promises to change nothing | `TestOpenBugShardsCannotMergeAfterAnOverrideOfOne` |
-| unlisted-28 | Drop a lost zone's voters at once | A short outage of a zone would then copy all its replicas twice, and the group could not lose another zone meanwhile | `TestOpenBugWithAZoneLostARestartStopsTheGroup` |
 
 ## Built and dropped
 

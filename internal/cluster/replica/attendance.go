@@ -11,6 +11,9 @@ import (
 // which keeps failing does not take groups down with it.
 const warmUp = 5 * time.Second
 
+// lostAfter is longer than a restart takes. A machine that has been away for that long may have to copy some groups anew.
+const lostAfter = 20 * time.Second
+
 // attendance is one machine's record of who has been reachable.
 type attendance struct {
 	self         int
@@ -50,6 +53,8 @@ func (a *attendance) take(now time.Time, members []Member, linked func(machine i
 		switch lasted := now.Sub(p.since); {
 		case m.Drained || !p.linked && lasted >= a.replaceAfter:
 			standings[machine] = balance.Leaving
+		case !p.linked && lasted >= lostAfter:
+			standings[machine] = balance.Lost
 		case p.linked && lasted >= warmUp:
 			standings[machine] = balance.Ready
 		}

@@ -35,3 +35,8 @@ func (h *Host) Serving() bool { return h.gossip.serving.Load() }
 
 // StartedStale reports whether the start found the directory stale.
 func (h *Host) StartedStale() bool { return h.mark.Found.Stale != 0 }
+
+// ForceReplicas sets the count on this machine, whatever the zones can hold.
+func (h *Host) ForceReplicas(replicas int) error {
+	return h.amend(func(roster) (roster, error) { return roster{0: {Replicas: replicas, ReplicasRevision: 1}}, nil })
+}

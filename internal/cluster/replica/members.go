@@ -118,6 +118,9 @@ func (h *Host) DrainMember(ctx context.Context, machine int) error {
 		return refusal
 	}
 	if !known[machine].Drained {
+		if h.zonesNeed(machine, h.Status()) {
+			return errNeededByZones()
+		}
 		agreed, err := h.claimDrain(ctx, request)
 		if err != nil {
 			return err

@@ -29,6 +29,13 @@ func (h *Host) Placement() balance.Placement {
 	return r.placement(len(h.members(r)))
 }
 
+// zonesNeed is for a count of replicas that 0.4.0 accepted, or that later zones cannot hold.
+func (h *Host) zonesNeed(machine int, groups []GroupStatus) bool {
+	r := h.roster()
+	machines := len(h.members(r))
+	return r.placement(machines).Needs(machine, groups, machines, r.drained)
+}
+
 // placement has no zones while all the active machines are in one, since there is then nothing to spread over.
 func (r roster) placement(machines int) balance.Placement {
 	p := balance.Placement{Replicas: r[0].Replicas}

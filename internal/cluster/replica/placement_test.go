@@ -74,6 +74,42 @@ func TestACountThatTheZonesCannotHoldIsRefused(t *testing.T) {
 	require.ErrorContains(t, c.hosts[0].SetReplicas(t.Context(), 3), "one zone a majority")
 }
 
+func TestADrainEndsOrIsRefusedUnderACountThatTheZonesCannotHold(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 5, 1, func(cfg *replica.Config) { cfg.Replicas, cfg.Zones = 4, []string{"a", "a", "b", "b", "b"} })
+	c.even(0)
+	for _, h := range c.hosts {
+		require.NoError(t, h.ForceReplicas(3))
+	}
+	c.even(0)
+	require.ErrorContains(t, c.hosts[0].DrainMember(t.Context(), 1), "add one in its zone first")
+	require.NoError(t, c.hosts[0].DrainMember(t.Context(), 2))
+	c.even(0)
+}
+
+func TestSixReplicasOutliveAZoneAndThenAMachine(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 6, 2, func(cfg *replica.Config) { cfg.Replicas, cfg.Zones = 6, []string{"a", "a", "b", "b", "c", "c"} })
+	c.placed(0, 6)
+	c.stop(4)
+	c.stop(5)
+	c.fill(0, 0, 1)
+	for m := range 4 {
+		eventually(t, "each group has dropped one voter", func() bool {
+			return !slices.ContainsFunc(c.hosts[m].Status(), func(g replica.GroupStatus) bool { return g.Membership.Moving() || g.Membership.Voters.Len() != 5 })
+		})
+	}
+	c.stop(3)
+	c.fill(0, 1, 2)
+	c.wipe(3)
+	c.start(3)
+	c.settled(3)
+	c.start(4)
+	c.start(5)
+	c.placed(0, 6)
+	c.check(5, 2)
+}
+
 func TestAMachineCanBeAddedWhenAZoneWithMostOfThemIsLost(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 5, 1, func(cfg *replica.Config) { cfg.Zones = []string{"a", "b", "c", "c", "c"} })

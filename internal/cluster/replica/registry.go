@@ -103,6 +103,10 @@ func (h *Host) claimDrain(ctx context.Context, d *drain) (given roster, err erro
 	}
 }
 
+func errNeededByZones() *op.Error {
+	return op.BadField("machine", "is needed so that no zone holds a majority of a group; add one in its zone first")
+}
+
 // apply returns the listings with the caller's and the drain added, unless that would leave too few machines.
 func (d *drain) apply(given roster) (roster, *op.Error) {
 	all := given.merge(d.Known)
@@ -117,7 +121,7 @@ func (d *drain) apply(given roster) (roster, *op.Error) {
 		return nil, op.BadField("machine", "would leave %d machines, and each group needs %d; add one first", left, placement.Wanted())
 	}
 	if placement.Capacity(machines, all.drained) < before {
-		return nil, op.BadField("machine", "is needed so that no zone holds a majority of a group; add one in its zone first")
+		return nil, errNeededByZones()
 	}
 	return all, nil
 }

@@ -92,6 +92,9 @@ func (h *Host) Unsettled(groups []GroupStatus) string {
 	for machine, m := range members {
 		standings[machine] = balance.Ready
 		if replicas := Held(groups, machine); m.Drained && replicas > 0 {
+			if h.zonesNeed(machine, groups) {
+				return fmt.Sprintf("machine %d cannot finish draining, or one zone would hold a majority of a group; add a machine in its zone", machine)
+			}
 			return fmt.Sprintf("machine %d is draining, and still holds %d groups", machine, replicas)
 		} else if m.Drained {
 			standings[machine] = balance.Leaving

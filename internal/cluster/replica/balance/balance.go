@@ -23,6 +23,8 @@ const (
 	Leaving
 	// Unfit is one that takes its share of the replicas, and no leads. It gives up those that it has by itself.
 	Unfit
+	// Lost is one that has been Absent for longer than a restart takes.
+	Lost
 )
 
 // Present reports whether a machine takes replicas.

@@ -2,6 +2,7 @@ package balance
 
 import (
 	"cmp"
+	"slices"
 
 	"harborlane.example/spliced/internal/cluster/replica/core"
 )
@@ -94,6 +95,19 @@ func (p Placement) Capacity(machines int, gone func(machine int) bool) int {
 	}
 	voters, _ := p.Choose(standings, nil)
 	return voters.Len()
+}
+
+// Needs reports whether the hard rule keeps some group's replica on a machine for good, because the zones cannot hold the wanted
+// number and the group has more. It leaves out the machines that are gone.
+func (p Placement) Needs(machine int, groups []core.Status, machines int, gone func(machine int) bool) bool {
+	return p.Capacity(machines, gone) == 0 && slices.ContainsFunc(groups, func(g core.Status) bool {
+		voters := g.Membership.Goal()
+		if !voters.Has(machine) || voters.Len() <= p.Wanted() || p.allows(voters, machine, core.Nobody) {
+			return false
+		}
+		to := p.fittest(voters, machine, machines, func(i int) (int, bool) { return 0, !gone(i) })
+		return to == core.Nobody || !p.allows(voters, machine, to)
+	})
 }
 
 // fittest returns the eligible machine that would spread the voters best in out's place, and of those the one with the least

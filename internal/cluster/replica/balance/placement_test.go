@@ -114,6 +114,25 @@ func TestALostZoneIsRebuiltOnlyWhereThatMakesNoMajority(t *testing.T) {
 	}
 }
 
+func TestOnlyAGroupOfSixDropsOneOfTwoLostVoters(t *testing.T) {
+	for _, want := range []struct {
+		replicas int
+		standing balance.Standing
+		dead     []int
+		voters   int
+	}{{6, balance.Lost, []int{0, 1}, 5}, {6, balance.Absent, []int{0, 1}, 6}, {6, balance.Lost, []int{0}, 6}, {5, balance.Lost, []int{0, 1}, 5}, {4, balance.Lost, []int{0}, 4}} {
+		c, p := newCluster(t, 6, 13), placement(want.replicas, "aabbcc")
+		c.place(p)
+		for _, machine := range want.dead {
+			c.standings[machine] = want.standing
+		}
+		c.place(p, want.dead...)
+		for _, g := range c.groups {
+			require.Equal(t, want.voters, g.Membership.Voters.Len(), "%+v", want)
+		}
+	}
+}
+
 func TestNoMoveGivesAZoneAMajority(t *testing.T) {
 	for seed := range uint64(300) {
 		draw := rand.New(rand.NewPCG(seed, 0))

@@ -74,10 +74,22 @@ func (p *planner) place(g core.Status) {
 	switch voters := g.Membership.Voters; {
 	case voters.Len() > p.Wanted() && p.shrink(g):
 	case len(g.Behind) > 0:
+		p.regainMargin(g)
 	case p.excess(voters) > 0 && p.tooLargeForZones(voters) && p.shrink(g):
 	case voters.Len() < p.Wanted() && p.grow(g):
 	default:
 		p.spreadOut(g)
+	}
+}
+
+// regainMargin has a group of six drop one of two lost voters. Three of the other four are then a majority, and so is the
+// second lost one, if it comes back, with any two. Dropping both would give that up.
+func (p *planner) regainMargin(g core.Status) {
+	voters := g.Membership.Voters
+	lost := slices.DeleteFunc(slices.Clone(g.Behind), func(i int) bool { return !voters.Has(i) || p.machines[i].Standing != Lost })
+	if voters.Len() == core.MaxReplicas && len(lost) == 2 {
+		g.Behind = lost
+		p.shrink(g)
 	}
 }
 

@@ -82,13 +82,13 @@ func TestOpenBugASurvivorThatWasAloneVouchesForNobody(t *testing.T) {
 	}
 }
 
-// The four that are left are a bare majority until the lost two have been replaced.
+// The four that are left are a bare majority until one of the lost two has been dropped, after 20 s.
 func TestOpenBugWithAZoneLostARestartStopsTheGroup(t *testing.T) {
 	w := wide(t, 1, 6)
 	for _, m := range w.machines[4:] {
 		m.crash()
 	}
-	w.run(time.Minute, nil)
+	w.run(10*time.Second, nil)
 	w.put(0)
 	w.machines[3].crash()
 	openbugs.Expect(t, "unlisted-28", w.reads(0, 5*time.Second), "a group that has lost a zone answers while one more machine restarts")
