@@ -35,6 +35,8 @@ That narrows auction-6, bidder-2 and signal-4. The tests are `TestOnMainnetTheLa
 
 ## Options
 
+- **One market rate, the highest, for every choice of coins and claims,** with the doubt only as a cap on the fee. It was tried on top of the other fixes, and lost the payment in 13 of 300 seeds of the property test, against none.
+  A high liar then makes a coin or a claim seem worthless. So whether something is worth trying goes by the lower estimate, whether it is safe goes by the higher, and what to give up goes by the bids that blocks have passed over.
 - **Ignoring an estimate that the budget cannot pay.** That passes every script with a liar of 5,000 sat/vB, but a liar knows the amount and can ask for just under half.
 - **Spreading the steps over the whole window.** A phone that is opened after a week could then have a fifth of a penalty burnt.
 

@@ -42,7 +42,7 @@ func (t *turn) claimWithoutCoins(p purse, spends, part []spend) (unpaid []spend)
 const prepaidMargin = 5
 
 func (t *turn) fairPrepaid() ln.Sat {
-	return prepaidMargin * max(t.FeeRate, feebump.CalmRate).Fee(bolt3.FixedKeys.SuccessWeight())
+	return prepaidMargin * max(t.FeeRate, t.doubted(), feebump.CalmRate).Fee(bolt3.FixedKeys.SuccessWeight())
 }
 
 // spurns reports whether a prepaid transaction, whose fee the peer may have chosen, must wait for the last blocks.

@@ -96,7 +96,7 @@ func (t *turn) punishParked(funding int, d *draft, point curve.Point, revealed c
 	// Of that output, the cheat has since paid us all but its forfeit. So more would cost us more than the HTLCs save.
 	q.limit, q.racing = min(o.Amount-bolt3.DustLimit(s.Sweep), d.forfeit+2*q.limit), t.races(q, funding)
 	q.due = min(q.due, feebump.ClaimBudget(o.Amount))
-	q.arrears = t.lacks(funding)
+	t.addFunding(&q, funding)
 	enough = t.marketFee(q, q.weight) <= q.limit
 	if enough || paying(d.tx, d.anchor) < 0 {
 		t.spendAlone(spend{o, p}, q)

@@ -231,21 +231,31 @@ func (t *turn) lacks(funding int) ln.Sat {
 
 // addArrears has a child pay what its unconfirmed funding lacks, and reports whether it should go out.
 func (t *turn) addArrears(q *quote, funding int) bool {
-	f, lacks := &t.snap.Fundings[funding], t.lacks(funding)
-	mayLack := t.state.ConfirmedAt[funding] == 0 && t.doubted().Fee(f.Weight) > f.Fee
-	switch {
-	case lacks == 0 && !mayLack:
+	switch lacks := t.lacks(funding); {
+	case lacks == 0 && !t.mayLack(funding):
 	case lacks > q.limit: // a settlement can be 100 times our size, and part of what it lacks would buy nothing
 		t.outpriced = t.outpriced || q.pressing
 		return false
 	case !t.mayBack(q, funding):
 		return lacks == 0
-	case mayLack: // How much is in doubt, so it gets whatever rate the child bids.
-		q.parentWeight, q.parentFee = q.parentWeight+f.Weight, q.parentFee+f.Fee
-	default:
-		q.arrears = lacks
 	}
+	t.addFunding(q, funding)
 	return true
+}
+
+// mayLack reports whether a funding that is not mined pays under a doubted estimate.
+func (t *turn) mayLack(funding int) bool {
+	f := &t.snap.Fundings[funding]
+	return t.state.ConfirmedAt[funding] == 0 && t.doubted().Fee(f.Weight) > f.Fee
+}
+
+// addFunding counts what a funding lacks. If that is in doubt, it gets whatever rate the child bids.
+func (t *turn) addFunding(q *quote, funding int) {
+	if f := &t.snap.Fundings[funding]; t.mayLack(funding) {
+		q.parentWeight, q.parentFee = q.parentWeight+f.Weight, q.parentFee+f.Fee
+	} else {
+		q.arrears = t.lacks(funding)
+	}
 }
 
 func (t *turn) anchorWitness(d *draft, h *bolt3.Hasher, input int) wire.TxWitness {
