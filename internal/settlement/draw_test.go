@@ -68,3 +68,16 @@ func TestWhatASettlementPaysIsNotKeptTwice(t *testing.T) {
 	refusal, _ = withdraw(rig.Coin - 50_000).(*op.Error)
 	h.Must(refusal == nil, "the rest is free", refusal)
 }
+
+func TestAWithdrawalLeavesAHubsSpliceInItsChange(t *testing.T) {
+	h := pair(t, rig.Options{}, rig.Options{}, rig.Coin)
+	hub := h.phones[0].Far
+	hub.Request(in, op.SpliceAuto)
+	for amount, made := rig.Coin-in, false; !made; amount -= 500 {
+		call := h.hub.Call(&op.Withdraw{Key: h.Key(), Script: chaintest.Anyone, Amount: amount})
+		h.Run()
+		_, made = call.Answer.(*op.Withdrawn)
+	}
+	h.Mine(3)
+	h.carryOut(hub)
+}

@@ -59,3 +59,27 @@ func TestAbandonmentKeepsToTheBudget(t *testing.T) {
 	h.Mine(4)
 	h.waiting(h.phones...)
 }
+
+func TestTheOperatorCanBumpAnAbandonmentPastItsBudget(t *testing.T) {
+	h := newHarbor(t, 1, rig.Options{Fees: settlement.Fees{Budget: 1000}})
+	h.request(h.phones...)
+	h.phones[0].Out.HoldAt(lnwire.TypeTxSignatures)
+	h.settle(long)
+	h.Heal()
+	h.Chain.SetFeeRate(8 * market)
+	h.Mine(3)
+	bump := &op.BumpTx{TxID: h.Chain.Mempool()[0]}
+	for _, bump.FeeRate = range []ln.FeeRate{4 * market, 4 * market, 8 * market} {
+		call := h.hub.Call(bump)
+		h.Run()
+		bumped := rig.Answer[op.Bumped](h.World, call)
+		sent, _ := h.Chain.Lookup(h.Chain.Mempool()[0])
+		h.Must(bumped.TxID == sent.Tx.TxHash() && bumped.Fee == sent.Fee, "the answer names what was sent", bumped)
+		h.Must(sent.Fee <= bump.FeeRate.Fee(450), "it pays the named rate", sent.Fee)
+	}
+	h.Mine(1)
+	rig.Equal(h.World, "a bump once it is mined", rig.Ask[op.Error](h.hub, bump).Code, op.NotFound)
+	h.Mine(3)
+	h.Chain.SetFeeRate(market)
+	h.finish()
+}

@@ -52,12 +52,17 @@ func (w *Wallet) overdue(p *published) bool {
 
 // bump answers once the chain server has.
 func (w *Wallet) bump(r *op.BumpTx, call *group.Call) {
-	f, p := w.named(r)
-	if p == nil {
-		call.Reply(&op.Error{Code: op.NotFound, Field: "txid", Message: "is no unconfirmed withdrawal or funding transaction of this wallet"})
+	rate := max(cmp.Or(r.FeeRate, w.source.FeeRate()), ln.MinFeeRate)
+	if refund := w.Refunder.sending(r.TxID); refund != nil && refund.Rival == nil {
+		w.Refunder.bump(refund, rate, call)
 		return
 	}
-	b := w.billAt(max(cmp.Or(r.FeeRate, w.source.FeeRate()), ln.MinFeeRate), nil)
+	f, p := w.named(r)
+	if p == nil {
+		call.Reply(errNotBumpable())
+		return
+	}
+	b := w.billAt(rate, nil)
 	payer := b.payer[p]
 	if slices.Contains(w.building, payer) {
 		call.Reply(errBeingBuilt())
@@ -97,6 +102,10 @@ func (w *Wallet) named(r *op.BumpTx) (*family, *published) {
 		}
 	}
 	return nil, nil
+}
+
+func errNotBumpable() *op.Error {
+	return &op.Error{Code: op.NotFound, Field: "txid", Message: "is no unconfirmed withdrawal or funding transaction of this wallet"}
 }
 
 func errBeingBuilt() *op.Error {

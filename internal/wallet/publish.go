@@ -39,6 +39,8 @@ type published struct {
 	owner    string
 	// heard is the chain server's last answer to this leader.
 	heard *relayed
+	// refundFee is set on a refund that an operator has bumped.
+	refundFee ln.Sat
 }
 
 func storedPublished(value []byte) *published {
@@ -290,7 +292,7 @@ type Refused struct {
 }
 
 func (w *Wallet) broadcast(p *published) {
-	env, source, log, tx, id, followed := w.env, w.source, w.Log, p.tx, p.id, p.Own != nil || p.Close != nil
+	env, source, log, tx, id, followed := w.env, w.source, w.Log, p.tx, p.id, p.Own != nil || p.Close != nil || p.refundFee != 0
 	w.env.After(func() {
 		source.Broadcast(tx, func(err error) {
 			if err != nil {

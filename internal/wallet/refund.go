@@ -5,14 +5,17 @@ import (
 	"cmp"
 	"slices"
 
+	"github.com/btcsuite/btcd/chainhash/v2"
 	"github.com/btcsuite/btcd/wire/v2"
 
 	"harborlane.example/spliced/internal/bolt3"
 	"harborlane.example/spliced/internal/chain"
 	"harborlane.example/spliced/internal/codec"
 	"harborlane.example/spliced/internal/feebump"
+	"harborlane.example/spliced/internal/groups/group"
 	"harborlane.example/spliced/internal/groups/keyspace"
 	"harborlane.example/spliced/internal/ln"
+	"harborlane.example/spliced/internal/op"
 )
 
 // Refunder follows the wallet's refunds.
@@ -37,6 +40,8 @@ type refund struct {
 	Ceiling ln.Sat `cbor:"8,keyasint,omitzero"`
 
 	key []byte
+	// ordered is set during an operator's bump.
+	ordered bool
 }
 
 // Refund ends the transactions that have been signed with these coins and are no longer wanted. Such a one
@@ -65,13 +70,49 @@ func (f *Refunder) of(c Coin) *refund {
 	return nil
 }
 
+// sending returns the refund of a published transaction's first coin, or nil.
+func (f *Refunder) sending(id chainhash.Hash) *refund {
+	if p := f.wallet.find(id); p != nil {
+		if c := f.wallet.coins[p.tx.TxIn[0].PreviousOutPoint]; c != nil {
+			return f.of(c.Coin)
+		}
+	}
+	return nil
+}
+
+// bump brings a refund up to a rate that the operator has named, whatever its limit. It answers once the chain server has.
+func (f *Refunder) bump(r *refund, rate ln.FeeRate, call *group.Call) {
+	w := f.wallet
+	coins := slices.DeleteFunc(slices.Clone(r.Coins), w.Spent)
+	fee := rate.Fee(r.weight(len(coins)))
+	if len(coins) > 0 && fee > Sum(coins)-bolt3.DustLimit(r.Change) {
+		call.Reply(op.Errorf(op.InsufficientFunds, "the bump needs %d sat, which is more than its coins hold", fee))
+		return
+	}
+	if len(coins) > 0 && fee > r.Fee {
+		r.ordered = true
+		f.renew(r, fee)
+		r.ordered = false
+		f.save(r)
+	}
+	for _, p := range w.live() {
+		if bytes.Equal(p.tx.TxOut[0].PkScript, r.Change) {
+			p.refundFee = r.Fee
+			w.awaitRelay(p, call)
+			w.broadcast(p)
+			return
+		}
+	}
+	call.Reply(errNotBumpable())
+}
+
 func (r *refund) weight(coins int) ln.Weight {
 	return bolt3.TxBaseWeight + ln.Weight(coins)*bolt3.KeyInputWeight + bolt3.OutputWeight(r.Change)
 }
 
 // limit is the most that it pays.
 func (r *refund) limit(amount ln.Sat, weight ln.Weight, height int32) ln.Sat {
-	if r.recalled() {
+	if r.recalled() || r.ordered {
 		return amount - bolt3.DustLimit(r.Change)
 	}
 	return min(cmp.Or(r.Limit, feebump.RefundBudget(amount, weight, height-r.Since)), cmp.Or(r.Ceiling, amount), amount-bolt3.DustLimit(r.Change))
@@ -87,15 +128,7 @@ func (r *refund) outbid() ln.Sat {
 // Outbid takes the mempool's refusal of a transaction. If that is a refund, and its rival pays too little to be
 // mined, the rival is what keeps it out.
 func (f *Refunder) Outbid(refused *Refused) {
-	i := slices.IndexFunc(f.wallet.published, func(p *published) bool { return p.id == refused.TxID })
-	if i < 0 {
-		return
-	}
-	c := f.wallet.coins[f.wallet.published[i].tx.TxIn[0].PreviousOutPoint]
-	if c == nil {
-		return
-	}
-	r := f.of(c.Coin)
+	r := f.sending(refused.TxID)
 	if r == nil || r.Rival == nil {
 		return
 	}
@@ -141,7 +174,10 @@ func (f *Refunder) renew(r *refund, wanted ln.Sat) (renewed bool) {
 		}
 		next.Replaces = feebump.Bid{Fee: r.Fee, Weight: weight}
 	}
-	fee, ok := next.Next(max(next.Needs(f.wallet.source.FeeRate()), wanted), r.limit(Sum(coins), weight, f.wallet.state.Height))
+	if !r.ordered {
+		wanted = max(wanted, next.Needs(f.wallet.source.FeeRate()))
+	}
+	fee, ok := next.Next(wanted, r.limit(Sum(coins), weight, f.wallet.state.Height))
 	if !ok {
 		return false
 	}

@@ -56,7 +56,7 @@ func (w *Wallet) hearRelay(e *relayed) {
 		return
 	}
 	w.tellBumps(e.p, op.Errorf(op.OutcomeUnknown, "the chain server refused the bump %v, which is sent again after each block and may yet be mined: %v", e.p.id, e.err))
-	if w.find(e.p.id) != nil && e.p.unmined() {
+	if e.p.Own != nil && w.find(e.p.id) != nil && e.p.unmined() {
 		w.refused[e.p.id] = true
 	}
 }
@@ -81,8 +81,12 @@ func (w *Wallet) taken(p *published) {
 }
 
 func (w *Wallet) tellBumps(p *published, err *op.Error) {
+	fee := p.refundFee
+	if p.Own != nil {
+		fee = p.Own.Fee
+	}
 	for _, call := range w.bumps[p.id] {
-		call.Reply(answer(&op.Bumped{TxID: p.id, Fee: p.Own.Fee}, err))
+		call.Reply(answer(&op.Bumped{TxID: p.id, Fee: fee}, err))
 	}
 	delete(w.bumps, p.id)
 }

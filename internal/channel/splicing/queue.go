@@ -50,7 +50,7 @@ func (r *request) awaitsPrice() bool {
 // kept is what the request keeps from other uses while it is queued.
 func (r *request) kept() ln.Sat {
 	kept := max(r.Amount, -r.Amount) + min(r.FeeLimit, feeHeadroom*r.FirstFee)
-	if r.Push.Amount > 0 { // It gets a settlement of its own.
+	if r.draws() { // It may get a settlement of its own.
 		kept += splice.MinHubChange
 	}
 	return kept
