@@ -169,6 +169,32 @@ func TestTheHistoryOutlivesTheReplacementOfEveryDisk(t *testing.T) {
 	require.Equal(t, []string{paid}, forwardedHashes(v.completeForwards(v.hub, "--status", "settled")))
 }
 
+func TestTheHistoryOutlivesTheDrainOfEveryMachine(t *testing.T) {
+	t.Parallel()
+	w, addrs := clitest.NewWorld(t), clitest.FreeAddrs(3)
+	hub := w.InitNode("hub", 3, "--hub", "--shards", "2", "--listen", addrs)
+	v := &village{World: w, hub: hub[0], alice: w.InitNode("alice", 1)[0], bob: w.InitNode("bob", 1)[0], addr: addrs}
+	hub[1].Launch()
+	hub[2].Launch()
+	v.open()
+	paid := v.payBob()
+	var heir *clitest.Machine
+	for i := range hub {
+		at := strings.Split(clitest.FreeAddrs(3), ",")
+		heir = w.Machine(filepath.Join(w.Root, fmt.Sprint("heir", i)), v.hub.ID)
+		v.hub.Text("cluster", "add", heir.Dir, "--mesh", at[0], "--listen", at[1], "--api", at[2])
+		heir.Launch()
+	}
+	for i := range hub {
+		v.Until("the drain is accepted", func() bool { return v.hub.Try("cluster", "drain", fmt.Sprint(i)).Status == 0 })
+	}
+	v.hub.Text("cluster", "status", "--wait", "--timeout", "3m")
+	for _, m := range hub {
+		m.Kill()
+	}
+	require.Equal(t, []string{paid}, forwardedHashes(v.completeForwards(heir, "--status", "settled")))
+}
+
 func TestTheTreasuryTopsUpAndReclaims(t *testing.T) {
 	t.Parallel()
 	v := newVillage(t)

@@ -313,7 +313,7 @@ func TestAForwardThatIsPaidAfterItWasGivenUpIsALoss(t *testing.T) {
 	const amount = 90_000_000
 	h := &harbor{} // with a claim window the hub would not give it up
 	h.World, h.hub, h.phones = rig.Star(t, 1, 2, rig.Options{Shards: 3, Features: rig.Plain()})
-	from, to := h.phones[0], h.phones[1]
+	from, to, history := h.phones[0], h.phones[1], rig.KeepHistory(h.hub)
 	p := from.Hold(to, amount)
 	h.Run()
 	// The payee takes the money, but the hub cannot hear of it, since no block takes a close.
@@ -330,6 +330,7 @@ func TestAForwardThatIsPaidAfterItWasGivenUpIsALoss(t *testing.T) {
 	h.Chain.Release(funding)
 	h.mine(6)
 	require.Equal(t, -amount-rig.Policy.Fee(amount), h.export(h.hub).by[ledger.Loss].Amount)
+	require.True(t, history.Forwards[len(history.Forwards)-1].Failed(), "the history ends with what became of the payer's money")
 	require.Equal(t, op.ChannelOpen, from.Far.View().Status)
 	require.Contains(t, from.Far.View().Alarm, "have been lost")
 	h.Mine(100)

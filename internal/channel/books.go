@@ -42,6 +42,8 @@ func (c *Channel) settleRisk(id uint64, lost, invoiced bool) {
 	}
 	if lost && invoiced {
 		c.raise(&events.Reversed{Hash: c.Risks[i].Hash, Amount: c.Risks[i].Amount})
+	} else if lost {
+		c.raise(&events.Refunded{Hash: c.Risks[i].Hash, Amount: c.Risks[i].Amount})
 	}
 	c.Risks = slices.Delete(c.Risks, i, i+1)
 }
@@ -106,7 +108,12 @@ func (r *resolver) reviseReceived(h *commitments.HTLC, v onchain.Revision) {
 		r.WrittenOff = append(r.WrittenOff, h.ID)
 	}
 	switch {
-	case !o.Invoiced || v.Now.Payer == v.Was.Payer:
+	case v.Now.Payer == v.Was.Payer:
+	case !o.Invoiced && v.Now.Payer == onchain.PayerRefunded:
+		c.raise(&events.Refunded{Hash: h.Hash, Amount: h.Amount})
+	case !o.Invoiced && v.Was.Payer == onchain.PayerRefunded:
+		c.raise(&events.Refunded{Hash: h.Hash, Amount: -h.Amount})
+	case !o.Invoiced:
 	case v.Now.Payer == onchain.PayerRefunded:
 		c.raise(&events.Reversed{Hash: h.Hash, Amount: h.Amount})
 	case v.Was.Payer == onchain.PayerRefunded:

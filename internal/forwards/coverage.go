@@ -67,3 +67,14 @@ func (c Coverage) Overlaps(other Coverage) bool {
 	}
 	return false
 }
+
+// MissingUpTo returns what it lacks of some shards' batches, up to their heads.
+func (c Coverage) MissingUpTo(heads map[group.Index]Stamp) Coverage {
+	missing := Coverage{}
+	for shard, head := range heads {
+		if gaps := c[shard].Missing(Span{Through: head}); len(gaps) > 0 {
+			missing[shard] = gaps
+		}
+	}
+	return missing
+}

@@ -84,6 +84,8 @@ type Found struct {
 	Entries []Entry
 	// Coverage has the batches that were searched.
 	Coverage Coverage
+	// Unwanted has what one archive would not copy from another.
+	Unwanted Coverage
 }
 
 // Merge adds another archive's answer to the same Query.

@@ -3,6 +3,7 @@ package htlcswitch
 import (
 	"harborlane.example/spliced/internal/forwards"
 	"harborlane.example/spliced/internal/htlc"
+	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/onion"
 	"harborlane.example/spliced/internal/op"
 )
@@ -42,4 +43,14 @@ func refusedTrampoline(in *htlc.Incoming, asked *onion.TrampolinePayload, f *oni
 		r.Amount, r.Fee = asked.Amount, max(0, in.Amount-asked.Amount)
 	}
 	return r
+}
+
+// Refunded takes a settled forward whose payer has got its money back, or with a negative amount has paid after all.
+// The history cannot be rewritten, so it gets a later entry.
+func (sw *Switch) Refunded(in ln.ShortID, r *htlc.Reversal) {
+	f := forwards.Forward{Hash: r.Hash, In: in}
+	if r.Amount > 0 {
+		f.Amount, f.Cause, f.Detail = r.Amount, op.Rejected, "its payee was paid, but the incoming HTLC went back to its payer"
+	}
+	sw.cfg.History.Add(f)
 }

@@ -5,6 +5,7 @@ import (
 
 	"harborlane.example/spliced/internal/codec"
 	"harborlane.example/spliced/internal/groups/group"
+	"harborlane.example/spliced/internal/groups/slot"
 	"harborlane.example/spliced/internal/ln"
 )
 
@@ -85,6 +86,8 @@ type ListRows struct {
 	Brief bool `cbor:"4,keyasint,omitzero"`
 	// Filter is for payments and invoices.
 	Filter Filter `cbor:"5,keyasint,omitzero"`
+	// Slots, if set, has a shard leave out the rows of its other slots. It came with format 8.
+	Slots slot.Set `cbor:"6,keyasint,omitempty"`
 }
 
 // Filter narrows a list by each field that is set. From is in the span, and Until is not.

@@ -11,5 +11,11 @@ Copies get segments of their own, and segments now give way in the order of thei
 
 **Cost.** Each replica asks its shard for the head every 5 s. A new machine receives up to `history.max_mib`, and rests three times as long as it works. There is a new kind of connection between machines, on which 0.4.0 hangs up.
 
-**What remains.** No command waits for the copying, so an operator who replaces every machine faster than it copies still gets gaps. A segment whose index is sound and whose data is damaged is not fetched again.
-A forward that a close later loses keeps the status with which it ended.
+## Two more cases
+
+**A drain.** No command waited for the copying, so an operator who replaced every machine quickly still got gaps. A cluster is now not settled while a drained machine runs and has forwards that no other has or has dropped (`node/drainedforwards.go`).
+So a drain takes as long as that copy, and at least a second more. If the others' disks are too full to copy, it ends only when the drained machine is stopped. See `TestTheHistoryOutlivesTheDrainOfEveryMachine`.
+
+**A lost forward.** One whose payer was refunded after its payee was paid read as settled for good. An archive is only appended to, so the payer's shard now adds a failed entry (`Switch.Refunded`). See `TestAForwardThatIsPaidAfterItWasGivenUpIsALoss`.
+
+A segment whose index is sound and whose data is damaged is not fetched again. The other machines' copies answer for it, and with none left it shows as a gap.

@@ -15,4 +15,9 @@ While a clock was behind the latest row's date, a payment that ended after the s
 
 So a row that is booked at such a time gets a second date, one nanosecond past the latest (`Feed.stamped`). Only the export's snapshot reads it. **Cost.** About 10 bytes in each such row, from format 8 on. **Test.** `TestAnExportCountsNoLaterPaymentWhileTheClockIsBehind`.
 
-An export that meets a merge still ends as `unavailable`. That is a true answer, and the next export works.
+## A merge
+
+An export that met a merge ended as `unavailable`. Each row must be judged by the snapshot of the shard that had it, and the merged shard's pages had the rows of two. Only a shard can tell the slot of an old alias,
+so the request now names the slots that it wants (`Feed.RowsOfSlots`). A read of the source's sums waits for the merge to end.
+
+**Cost.** That export reads the merged shard twice. It needs format 8. **Test.** `TestAMergeDuringAnExportChangesNoRow`.

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"harborlane.example/spliced/internal/books"
+	"harborlane.example/spliced/internal/format"
 	"harborlane.example/spliced/internal/groups/feed"
 	"harborlane.example/spliced/internal/groups/group"
 	"harborlane.example/spliced/internal/groups/slot"
@@ -84,8 +85,10 @@ func (s booksSource) ask(ctx context.Context, to group.Index, request any) (any,
 	return promptly(ctx, readPatience, func(ctx context.Context) (any, error) {
 		rows, lists := request.(*op.ListRows)
 		switch {
-		case to == group.Control || !s.node.cfg.Coordinator || lists && !feed.Moves(rows.Table) || slices.Contains(s.emptied, to):
+		case to == group.Control || !s.node.cfg.Coordinator || slices.Contains(s.emptied, to):
 			return s.node.ask(ctx, to, request)
+		case lists && !feed.Moves(rows.Table): // The source of a merge refuses until that is over.
+			return onOneMap(ctx, s.node, func(*slot.Map) (any, error) { return s.node.ask(ctx, to, request) })
 		case lists:
 			return s.rows(ctx, s.shards.Slots(to), rows)
 		}
@@ -98,8 +101,12 @@ var errMoving = op.Errorf(op.Unavailable, "the export cannot follow a move of sl
 func (s booksSource) rows(ctx context.Context, slots slot.Set, r *op.ListRows) (*op.Rows, error) {
 	pages, err := onOneMap(ctx, s.node, func(m *slot.Map) ([]*op.Rows, error) {
 		return fanOut(ctx, m.OwnersOf(slots), func(ctx context.Context, to group.Index) (*op.Rows, error) {
-			page, err := callScoped[op.Rows](ctx, s.node, m, to, r)
-			if err == nil && !slots.Covers(m.Slots(to)) {
+			request, merged := *r, !slots.Covers(m.Slots(to))
+			if merged && format.Active() >= 8 {
+				request.Slots = slots
+			}
+			page, err := callScoped[op.Rows](ctx, s.node, m, to, &request)
+			if err == nil && merged && request.Slots == nil {
 				return nil, errMoving
 			}
 			return page, err

@@ -94,7 +94,7 @@ func (n *Node) Cluster() Cluster {
 	c := Cluster{Self: host.Self(), Founders: host.Machines()}
 	c.Groups = slices.DeleteFunc(host.Status(), func(g replica.GroupStatus) bool { return g.ID.Node != n.cfg.Tenant })
 	c.Map, c.Moves = n.slots().Map, n.openMoves()
-	c.Unsettled = cmp.Or(host.Unsettled(c.Groups), n.unsplit(&c))
+	c.Unsettled = cmp.Or(host.Unsettled(c.Groups), n.unsplit(&c), n.uncopied())
 	placement := host.Placement()
 	c.Replicas, c.Shortfall = placement.Wanted(), placement.Judge(c.Groups)
 	for i, member := range n.members() {

@@ -49,6 +49,9 @@ func (n *Node) serveForwards(running context.Context) {
 		n.cfg.Host.Side(mesh.Forwards).Handle(func(conn net.Conn) { a.Serve(running, conn) })
 		n.cfg.Host.Side(mesh.OldForwards).Handle(func(conn net.Conn) { a.Lend(running, conn) })
 		go n.keepArchiveWhole(running)
+		if n.clustered {
+			go n.watchDrainedArchives(running)
+		}
 	}
 }
 

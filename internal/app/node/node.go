@@ -164,6 +164,7 @@ type Node struct {
 	meters    *meter.Set
 	admission admission.Controller
 	heirs     heirs
+	handedOn  handedOn
 	refusals  refusal.Front
 	arrivals  arrivals
 	lnurl     lnurlClient

@@ -41,6 +41,8 @@ type (
 		// Paid is the amount of a settled one, before any opening fee.
 		Paid ln.Msat
 	}
+	// Refunded is Reversed for the incoming HTLC of a forward.
+	Refunded htlc.Reversal
 	// NeedCoins asks the wallet for a script and, if the amount is positive, coins. Granted answers it.
 	NeedCoins letters.CoinRequest
 	// ReleaseCoins gives back all that the wallet holds for the channel's splice, or some coins of its claims.
@@ -222,6 +224,7 @@ func (*ReleaseCoins) event()  {}
 func (*Report) event()        {}
 func (*Resized) event()       {}
 func (*Reversed) event()      {}
+func (*Refunded) event()      {}
 func (*SettleNow) event()     {}
 func (*Spent) event()         {}
 func (*SpliceChanged) event() {}

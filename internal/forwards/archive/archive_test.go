@@ -283,7 +283,7 @@ func BenchmarkArchive(b *testing.B) {
 		for i := range batches {
 			f.Append(shards[i], batches[i])
 		}
-		_, err := f.snapshot(b.Context())
+		_, _, err := f.snapshot(b.Context())
 		require.NoError(b, err)
 		spent += time.Since(began)
 	}

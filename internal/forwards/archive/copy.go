@@ -17,20 +17,27 @@ import (
 func (a *Archive) Lacks(ctx context.Context, heads map[group.Index]forwards.Stamp) (forwards.Coverage, error) {
 	lacks := forwards.Coverage{}
 	if err := a.withWriter(ctx, func(w *writer) error {
-		has := forwards.Coverage{}
+		has := w.unwanted()
 		for _, s := range w.snapshot() {
 			has.Merge(s.Coverage)
 		}
-		for shard, head := range heads {
-			if gaps := has[shard].Missing(forwards.Span{After: w.dropped[shard], Through: head}); len(gaps) > 0 && !w.DiskLow() {
-				lacks[shard] = gaps
-			}
+		if !w.DiskLow() {
+			lacks = has.MissingUpTo(heads)
 		}
 		return nil
 	}); err != nil {
 		return nil, err
 	}
 	return lacks, nil
+}
+
+// unwanted has what the limits have taken, and all before it.
+func (w *writer) unwanted() forwards.Coverage {
+	c := forwards.Coverage{}
+	for shard, through := range w.dropped {
+		c[shard] = forwards.Spans{{Through: through}}
+	}
+	return c
 }
 
 // Copy stores the newest of what it lacks from the archive at the other end of a connection, up to one segment's worth, and
@@ -50,7 +57,7 @@ func (a *Archive) Lend(ctx context.Context, conn net.Conn) {
 	if gob.NewDecoder(conn).Decode(&lacks) != nil {
 		return
 	}
-	segments, err := a.snapshot(ctx)
+	segments, _, err := a.snapshot(ctx)
 	if err != nil {
 		return
 	}

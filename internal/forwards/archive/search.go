@@ -21,7 +21,7 @@ func (a *Archive) Search(ctx context.Context, q *forwards.Query) (*forwards.Foun
 	case <-ctx.Done():
 		return nil, ctx.Err()
 	}
-	segments, err := a.snapshot(ctx)
+	segments, unwanted, err := a.snapshot(ctx)
 	if err != nil {
 		return nil, err
 	}
@@ -41,20 +41,21 @@ func (a *Archive) Search(ctx context.Context, q *forwards.Query) (*forwards.Foun
 			a.cfg.Log.Warn("cannot read a part of this machine's history of forwards", "file", s.path(dataSuffix), "err", err)
 		}
 	}
-	return &forwards.Found{Entries: best.entries, Coverage: coverage}, nil
+	return &forwards.Found{Entries: best.entries, Coverage: coverage, Unwanted: unwanted}, nil
 }
 
 // snapshot puts the newest first.
-func (a *Archive) snapshot(ctx context.Context) ([]*segment, error) {
+func (a *Archive) snapshot(ctx context.Context) ([]*segment, forwards.Coverage, error) {
 	var segments []*segment
+	var unwanted forwards.Coverage
 	if err := a.withWriter(ctx, func(w *writer) error {
-		segments = w.snapshot()
+		segments, unwanted = w.snapshot(), w.unwanted()
 		return nil
 	}); err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	slices.SortFunc(segments, func(a, b *segment) int { return cmp.Compare(b.Last, a.Last) })
-	return segments, nil
+	return segments, unwanted, nil
 }
 
 // best keeps the newest matches in bounded memory.

@@ -8,6 +8,8 @@ import (
 
 	"harborlane.example/spliced/internal/codec"
 	"harborlane.example/spliced/internal/groups/group"
+	"harborlane.example/spliced/internal/groups/keyspace"
+	"harborlane.example/spliced/internal/groups/slot"
 	"harborlane.example/spliced/internal/ledger"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/op"
@@ -145,6 +147,19 @@ func (f *Feed) Rows(r *op.ListRows) *op.Rows {
 		}
 	}
 	return answer
+}
+
+// RowsOfSlots is Rows for a request that names some. The page may be empty although there are More.
+func (f *Feed) RowsOfSlots(r *op.ListRows, d *slot.Directory) *op.Rows {
+	page := f.Rows(r)
+	if page.More {
+		page.Passed = page.Last()
+	}
+	page.Rows = slices.DeleteFunc(page.Rows, func(row op.Row) bool {
+		_, at := keyspace.Place(append(prefixOf(r.Table), row.Key...), d)
+		return !r.Slots.Has(at)
+	})
+	return page
 }
 
 // Page reads up to limit of the keys that begin with prefix and go on with more than after.

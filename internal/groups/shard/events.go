@@ -55,6 +55,8 @@ func (s *shard) act(e *entry, event events.Event) {
 		s.cleared(e, htlc.Offer(*ev))
 	case *events.Reversed:
 		s.htlcSwitch.Reverse((*htlc.Reversal)(ev))
+	case *events.Refunded:
+		s.htlcSwitch.Refunded(e.Alias, (*htlc.Reversal)(ev))
 	case *events.Unclaimable:
 		s.htlcSwitch.Withdraw((*htlc.Unclaimable)(ev))
 	case *events.Outdated:

@@ -46,6 +46,8 @@ func (s *queries) totals(*op.GetTotals) *op.Totals {
 func (s *queries) listRows(r *op.ListRows, call *group.Call) {
 	if r.Table == op.PeerTable {
 		call.Reply(s.peerRows(r))
+	} else if len(r.Slots) > 0 && s.feed != nil {
+		call.Reply(s.feed.RowsOfSlots(r, s.slots))
 	} else if !s.feed.Call(call) {
 		call.Reply(errUnsupported(r))
 	}
