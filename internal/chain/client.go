@@ -82,6 +82,8 @@ type Client struct {
 	feesAt   int32
 	// feesAstray is since when requests for an estimate have had no answer, if the last had none.
 	feesAstray time.Time
+	// backlogRead is when the mempool was last priced.
+	backlogRead time.Time
 	estimation *estimation
 	prices     prices
 	inquiry    inquiry
@@ -107,6 +109,8 @@ type Client struct {
 	mu      sync.Mutex
 	tip     Cursor
 	feeRate ln.FeeRate
+	// backlog is what readBacklog gave, while there is no estimate.
+	backlog ln.FeeRate
 	// best holds some of the hashes of the chain that ends at tip.
 	best    map[int32]chainhash.Hash
 	blocks  blockCache
@@ -279,7 +283,7 @@ func (c *Client) Lookout() *Lookout { return c.lookout }
 func (c *Client) FeeRate() ln.FeeRate {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return c.feeRate
+	return max(c.feeRate, c.backlog)
 }
 
 // maxBeat bounds the time that a suspension can go unnoticed, however seldom the server is polled.

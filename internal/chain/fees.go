@@ -120,10 +120,16 @@ func (c *Client) readFees(ctx context.Context) error {
 		c.log.Info("there is a fee estimate again", "sat_per_vbyte", rate.SatPerVByte())
 	}
 	rate = cmp.Or(rate, ln.FeeRate(market.others.Load()))
+	backlog := c.backlog
+	if rate != 0 {
+		backlog = 0
+	} else if c.feesAstray.IsZero() && now.Sub(c.backlogRead).Abs() >= backlogPolls*c.poll {
+		backlog, c.backlogRead = c.readBacklog(ctx), now
+	}
 	c.lookout.Guess(rate == 0)
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.feeRate = cmp.Or(rate, c.prices.guess(c.tip.Height), last)
+	c.feeRate, c.backlog = cmp.Or(rate, c.prices.guess(c.tip.Height), last), backlog
 	return nil
 }
 

@@ -41,6 +41,33 @@ func TestAMissingEstimateComesFromTheOtherMachines(t *testing.T) {
 	pays(t, c, r.FeeRate().SatPerVByte())
 }
 
+func tenthOfABlock(coin wire.OutPoint, amount, satPerVByte int64) *wire.MsgTx {
+	tx := chaintest.Spend([]wire.OutPoint{coin}, 0)
+	for range 2200 {
+		tx.AddTxOut(wire.NewTxOut(1000, chaintest.Anyone))
+	}
+	tx.TxOut[0].Value = amount - 2200*1000 - satPerVByte*int64(tx.SerializeSizeStripped())
+	return tx
+}
+
+func TestAMissingEstimateFollowsAMempoolThatIsOverABlockDeep(t *testing.T) {
+	t.Parallel()
+	const amount = 100_000_000
+	r := newRig(t, 1)
+	coins, err := r.Fund(slices.Repeat([]*wire.TxOut{wire.NewTxOut(amount, chaintest.Anyone)}, 12)...)
+	require.NoError(t, err)
+	r.mine(1)
+	f := chaintest.NewFaulty(t, r.url)
+	c := dial(t, chain.Config{URL: f.URL})
+	f.Set(chaintest.Fault{Refuses: "estimatesmartfee"})
+	for i, rate := range []int64{900, 900, 900, 900, 900, 900, 900, 900, 900, 130, 120, 20} {
+		require.NoError(t, broadcast(t, c, tenthOfABlock(coins[i], amount, rate)))
+	}
+	pays(t, c, 120)
+	r.mine(1)
+	pays(t, c, r.FeeRate().SatPerVByte())
+}
+
 func TestAMissingEstimateIsGuessedFromFullBlocks(t *testing.T) {
 	t.Parallel()
 	const perBlock, amount = 10, 100_000_000
@@ -54,12 +81,7 @@ func TestAMissingEstimateIsGuessedFromFullBlocks(t *testing.T) {
 	for i, rate := range []int64{120, 900, 130} {
 		pays(t, c, r.FeeRate().SatPerVByte())
 		for _, coin := range coins[i*perBlock:][:perBlock] {
-			tx := chaintest.Spend([]wire.OutPoint{coin}, 0)
-			for range 2200 {
-				tx.AddTxOut(wire.NewTxOut(1000, chaintest.Anyone))
-			}
-			tx.TxOut[0].Value = amount - 2200*1000 - rate*int64(tx.SerializeSizeStripped())
-			require.NoError(t, broadcast(t, c, tx))
+			require.NoError(t, broadcast(t, c, tenthOfABlock(coin, amount, rate)))
 		}
 		r.mine(1)
 		at = next(t, c, at).Cursor

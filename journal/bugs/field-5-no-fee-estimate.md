@@ -16,10 +16,13 @@ and its last rate. With no estimate it warns, and prepays a phone's claim by tha
 
 **Not chosen.** The mempool's minimum, which stays at the floor until the mempool is full. One block's rate, since a miner can pay itself any fee.
 
-## Given up
+## The mempool
 
-A rise that no server reports and that fills no block is missed. The node then has nothing to read it from but its peers, who gain by lying. On a real chain a block with room takes any transaction, so the
-case needs miners who leave room and refuse low fees, or is over after three blocks. `TestOpenBugARiseThatNeitherAServerNorABlockShowsIsMissed` shows it.
+The guess lagged a rise by three blocks. A node with no estimate now also reads its server's mempool, and pays at least the rate that is one block deep in it (`chain/backlog.go`).
+`TestAMissingEstimateFollowsAMempoolThatIsOverABlockDeep` fails without that. It costs two calls in every 60 polls, only while there is no estimate. A mempool of over 30,000 transactions is not read, since describing it would stall the server.
+It was written from Bitcoin Core's documented answer, and its test uses the lab's server.
 
-A second model tried to refute this with the depth of the server's mempool, which would show a rise before three blocks do. A server has no estimate because it has just started or takes no transactions, and then its mempool is as short.
-In the open test the rise is in no mempool either. It built nothing.
+## No fix is possible for the rest
+
+A rise that is in no estimate, no block and no mempool gives the node the same answers to every call as a calm market does. It would have to raise its rate in one and not in the other. Its peers could tell it, but they gain by lying.
+`TestOpenBugARiseThatNeitherAServerNorABlockShowsIsMissed` shows it.

@@ -255,10 +255,16 @@ func (c *Chain) getRawMempool(a arguments) (any, error) {
 	if err := a.read(0, &verbose); err != nil {
 		return nil, err
 	}
-	if verbose != 0 {
-		return nil, failure(chain.CodeBadParameter, "verbose must be false")
+	if verbose == 0 {
+		return c.Mempool(), nil
 	}
-	return c.Mempool(), nil
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	entries := object{}
+	for _, e := range c.pool.ordered() {
+		entries[e.id.String()] = object{"vsize": e.vsize(), "fees": object{"base": btc(e.fee)}}
+	}
+	return entries, nil
 }
 
 func (c *Chain) getTxSpendingPrevOut(a arguments) (any, error) {
