@@ -79,6 +79,7 @@ func (c *Channel) Share(all *onchain.Sharers) {
 	if r := c.resolver(); r != nil {
 		if coins += r.closer.Coins(); r.closer.ClosedAs() != onchain.Unspent {
 			weight, claims = 0, r.closer.UnclaimedOnOurs()
+			all.Short = all.Short || claims > 0 && r.Progress.NeedsCoins
 		}
 	}
 	if claims > 0 {

@@ -114,6 +114,10 @@ func (t *turn) fund(tx *wire.MsgTx, q quote, surplus ln.Sat) *bolt3.Hasher {
 		t.state.Bids[q.id] = b
 		return nil
 	}
+	if t.yields(q) {
+		t.keepPurses()
+		return nil
+	}
 	if !t.borrows(q) || t.offered[q.id] {
 		return nil
 	}
@@ -234,6 +238,9 @@ func (t *turn) gather(q quote, surplus ln.Sat) funds {
 			need.Further, need.Overbids, need.PassedOver = paysMarket, overbids, t.blocksPassedOver()
 			if !paysMarket {
 				need.Budget, need.Least = q.limit, max(1, t.leastFee(q, len(coins))-total)
+				if t.doubted() > 0 { // It can then drop the coins that it has.
+					need.Least = min(need.Least, max(1, t.leastFee(q, 0)))
+				}
 			} else if t.doubted() > 0 || t.opensWindows(q) { // Any coin may lift it to the true market, or lift its ceiling.
 				need.Least = 1
 			}

@@ -153,6 +153,13 @@ func (w *siege) published(p *prize) bool { return len(w.Chain.Spenders(p.funding
 
 func (w *siege) mined(p *prize) bool { return w.minedSpendOf(p.funding) }
 
+// hurry has a hub pay for a commitment that is waiting, so that its window begins.
+func (w *siege) hurry(p *prize) {
+	if w.published(p) && !w.mined(p) {
+		require.NoError(w.t, w.Chain.Force(w.Chain.Spenders(p.funding)[0].Tx))
+	}
+}
+
 // won reports whether the phone has its prize, and fails the test if the hub could take it.
 func (w *siege) won(p *prize) bool {
 	for _, r := range w.Chain.Spenders(p.funding) {
@@ -239,8 +246,11 @@ func TestALightPhoneInBriefRunsLosesNothingBesideAnyServer(t *testing.T) {
 			}
 			move()
 			w.sleep(1 + r.Int32N(gap))
-			for runs := 0; !w.all(w.won) && runs < 16; runs++ {
+			for runs := 0; !w.all(w.won) && runs < 17; runs++ {
 				w.runBriefly(early, move)
+				if r.IntN(4) == 0 && runs < 10 {
+					w.hurry(w.prizes[r.IntN(len(w.prizes))])
+				}
 				w.sleep(gap)
 				move()
 			}
@@ -310,7 +320,8 @@ func TestAChildLeavesTheCoinThatItsClaimNeeds(t *testing.T) {
 		w.runBriefly(false, func() {})
 	}
 	require.False(t, w.all(w.mined))
-	w.force(w.Chain.Spenders(w.prizes[0].funding)[0].Tx) // The hub pays for it.
+	w.hurry(w.prizes[0])
+	w.Mine(1)
 	w.outlastSpike(100, 1)
 }
 

@@ -14,6 +14,8 @@ type Sharers struct {
 	// Weight is what they have yet to get mined, and Coins what they hold for it.
 	Weight ln.Weight
 	Coins  ln.Sat
+	// Short says that one of them has a claim whose time is running, and that wants coins.
+	Short bool
 }
 
 // ClaimsWeight is that of a batch with one coin.
@@ -33,6 +35,15 @@ func (c *Closer) UnclaimedOnOurs() (count int) {
 
 // opensWindows reports whether a phone's transaction is a child that can wait, since its claims have no deadline until it is mined.
 func (t *turn) opensWindows(q quote) bool { return t.MaySleep && q.follows > 0 && !q.lastRun }
+
+// yields reports whether such a child leaves its coins to a claim that cannot wait. One that is out keeps them while they pay for both.
+func (t *turn) yields(q quote) bool {
+	if !t.opensWindows(q) || !t.Sharers.Short {
+		return false
+	}
+	all := q.tx(q.weightWith(1) + q.follows + t.Sharers.Weight)
+	return t.dearestBid(q.id.Purse).Fee == 0 || all.Reaches(t.Coins()+t.Sharers.Coins) < t.FeeRate
+}
 
 // keptBack is what a transaction wants besides its own fee.
 func (t *turn) keptBack(q quote, coins int) ln.Sat {
