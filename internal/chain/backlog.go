@@ -36,7 +36,9 @@ func (c *Client) readBacklog(ctx context.Context) ln.FeeRate {
 	if c.rpc.Call(ctx, &ids, "getrawmempool") != nil || len(ids) == 0 || len(ids) > maxBacklog || c.rpc.Call(ctx, &entries, "getrawmempool", true) != nil {
 		return 0
 	}
-	rate := func(e entry) ln.FeeRate { return EstimatedRate(1000 * max(e.Fees.Base, e.Fee) / float64(max(1, e.VSize))) }
+	rate := func(e entry) ln.FeeRate {
+		return EstimatedRate(1000 * max(e.Fees.Base, e.Fee) / float64(max(1, e.VSize)))
+	}
 	room := int64(blockchain.MaxBlockBaseSize)
 	for _, e := range slices.SortedFunc(maps.Values(entries), func(a, b entry) int { return cmp.Compare(rate(b), rate(a)) }) {
 		if room -= e.VSize; room < 0 {

@@ -84,10 +84,10 @@ type Client struct {
 	feesAstray time.Time
 	// backlogRead is when the mempool was last priced.
 	backlogRead time.Time
-	estimation *estimation
-	prices     prices
-	inquiry    inquiry
-	dates      dates
+	estimation  *estimation
+	prices      prices
+	inquiry     inquiry
+	dates       dates
 	// headers end at the tip. They are nil on regtest.
 	headers *consensus.Headers
 	// work is the tip's, if the server says.

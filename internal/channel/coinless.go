@@ -78,8 +78,8 @@ func (c *Channel) Share(all *onchain.Sharers) {
 	weight, coins := risk.Close{Outputs: len(c.commits.HTLCs())}.PackageWeight(), c.Backing.Worth
 	if r := c.resolver(); r != nil {
 		if coins += r.closer.Coins(); r.closer.ClosedAs() != onchain.Unspent {
-			weight, claims = 0, r.closer.UnclaimedOnOurs()
-			all.Short = all.Short || claims > 0 && r.Progress.NeedsCoins
+			unclaimed, running := r.closer.UnclaimedOnOurs(c.env.Height)
+			weight, claims, all.Running = 0, unclaimed, all.Running || running
 		}
 	}
 	if claims > 0 {

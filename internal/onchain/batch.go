@@ -130,9 +130,9 @@ func (t *turn) atRisk(s spend) ln.Sat {
 // largestPart returns the batch of the most ranked spends that the funds can get mined. One that can replace our last transaction
 // comes first. Any other is still worth offering, since a spike may have put that transaction out of the mempools.
 func (t *turn) largestPart(whole quote, ranked []spend, f funds) (part quote, found bool) {
-	rate, coins := t.FeeRate, len(f.coins)
+	rate := t.FeeRate
 	if last := t.state.Bids[whole.id]; last.Claims > 0 && t.Height > last.Height { // a block has passed it over, so our estimate may be low
-		rate = min(t.raise(whole, whole.weightWith(coins)).Rate, 2*rate)
+		rate = min(t.raise(whole, whole.weightWith(len(f.coins))).Rate, 2*rate)
 	}
 	rate = max(rate, t.shown(whole))
 	q, replaces := t.quoteBatch(whole.id.Purse, nil), false
@@ -140,6 +140,11 @@ func (t *turn) largestPart(whole quote, ranked []spend, f funds) (part quote, fo
 	for _, s := range ranked {
 		t.addToBatch(&q, s)
 		saved += s.Amount
+		f := f
+		if t.doubted() > 0 {
+			f = q.strongest(f, t.state.Bids[q.id])
+		}
+		coins := len(f.coins)
 		next, weight, last := q, q.weightWith(coins), t.replaced(q)
 		least := last.Outbid(weight)
 		if last.Weight == weight && last.Fee >= rate.Fee(weight) {

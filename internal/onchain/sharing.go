@@ -14,8 +14,8 @@ type Sharers struct {
 	// Weight is what they have yet to get mined, and Coins what they hold for it.
 	Weight ln.Weight
 	Coins  ln.Sat
-	// Short says that one of them has a claim whose time is running, and that wants coins.
-	Short bool
+	// Running says that one of them has a claim whose time is running.
+	Running bool
 }
 
 // ClaimsWeight is that of a batch with one coin.
@@ -23,14 +23,18 @@ func ClaimsWeight(claims int) ln.Weight {
 	return risk.BatchWeight + bolt3.KeyInputWeight + ln.Weight(claims)*risk.BatchedWeight
 }
 
-// UnclaimedOnOurs counts the unspent outputs of received HTLCs in our own mined commitment.
-func (c *Closer) UnclaimedOnOurs() (count int) {
-	for _, o := range c.state.Outputs {
-		if c.state.Close.Kind == Ours && o.Role == roleHTLC && !o.Terms.Offered && o.SpentAt == 0 {
-			count++
+// UnclaimedOnOurs counts the unspent outputs of received HTLCs in our own mined commitment. running says that one of them is worth
+// waiting for, and that we can claim it while the peer still cannot.
+func (c *Closer) UnclaimedOnOurs(height int32) (count int, running bool) {
+	for i := range c.state.Outputs {
+		o := &c.state.Outputs[i]
+		if c.state.Close.Kind != Ours || o.Role != roleHTLC || o.HTLC == noHTLC || o.Terms.Offered || o.SpentAt != 0 {
+			continue
 		}
+		count++
+		running = running || o.Terms.Amount >= WorthWaitingFor && c.state.HTLCs[o.HTLC].Preimage != nil && height <= o.lastSafeBlock()
 	}
-	return count
+	return count, running
 }
 
 // opensWindows reports whether a phone's transaction is a child that can wait, since its claims have no deadline until it is mined.
@@ -38,7 +42,7 @@ func (t *turn) opensWindows(q quote) bool { return t.MaySleep && q.follows > 0 &
 
 // yields reports whether such a child leaves its coins to a claim that cannot wait. One that is out keeps them while they pay for both.
 func (t *turn) yields(q quote) bool {
-	if !t.opensWindows(q) || !t.Sharers.Short {
+	if !t.opensWindows(q) || !t.Sharers.Running {
 		return false
 	}
 	all := q.tx(q.weightWith(1) + q.follows + t.Sharers.Weight)

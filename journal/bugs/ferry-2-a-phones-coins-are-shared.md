@@ -17,7 +17,7 @@ The model that attacked the fix of sifter-1 found those named ferry. A new prope
 
 The rules are in `onchain/sharing.go`. Nothing new is stored.
 
-**Tests.** `TestALightPhoneInBriefRunsLosesNothingBesideAnyServer` plays whole nodes. It varies the thefts, the number of closes and payments, the coins, the lie, who answers first, and the stage at which the lie and the spike begin.
+**Tests.** `TestALightPhoneInBriefRunsLosesNothingBesideAnyServer` plays whole nodes. It varies the thefts, the number of closes and payments, the coins, the lie, who answers first, whether a hub pays for a waiting commitment, and the stage at which the lie and the spike begin.
 It takes `-sieges N`. Its estimates are given to the node directly, so it does not test the Electrum client or old blocks.
 The directed tests are `TestACoinThatPaysForTheClaimsIsThereForThem`, `TestAChildLeavesTheCoinThatItsClaimNeeds`, `TestALateDepositIsUsedWhileAServerIsOff`,
 `TestACloseOnAnUnminedSpliceIsPaidForBesideAServerThatIsOffOrLow` and `TestACoinlessPhonePublishesOnNoEstimateThatAnotherMayYetContradict`.
@@ -25,6 +25,7 @@ The directed tests are `TestACoinThatPaysForTheClaimsIsThereForThem`, `TestAChil
 **Wrong first.**
 
 - The child was first only capped at its share. When the hub then had the commitment mined, the child followed by itself, and the claim was lost all the same. So it is not sent at all.
+- The close that waited then held the only coin, while the other hub had its commitment mined and took that payment. A child now yields to a claim whose time is running.
 - Dropping small coins from a shrunken batch left too little to replace the larger one.
 - A liar that answered first raised the rate of a batch that had no more money. That hid that blocks had passed over it. An unchanged transaction now keeps its bid.
 

@@ -17,3 +17,6 @@ The format of one channel's backup is fixed, which was wrongly taken to rule thi
 **Cost.** One more message after about every tenth splice of a phone's.
 
 **Left.** A phone that was lost under 0.4.0 has left no hint, and a blob has hints for only 50 channels: `TestOpenBugALightRestoreMissesItsCloseIfItsBackupHasNoHint`. A restore with a Bitcoin node sweeps its money.
+
+**Given up.** Giving each channel all 1,024 keys was tried, and ends the test's scene. With its 16 channels, each start then makes 16,393 calls and moves 3.2 MB with each server, against 1,033 calls and 0.2 MB.
+Public servers meter their clients, so that risks the whole restore for a rare case. It also only moves the limit, since the key's index has no bound, and nothing that the phone has shows when to stop.

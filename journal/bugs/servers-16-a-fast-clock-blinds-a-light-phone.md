@@ -11,5 +11,6 @@ Found by the model that tested chain servers.
 **Short runs** see no block arrive, so each was still blind. The phone now keeps the least age that a tip has had (`electrum/clock.go`). If the chain has gone on for 3 hours at that age, the clock is fast.
 A stall still shows 3 hours later. `TestShortRunsTellAFastClockFromAStall` fails without it. The cost is that two stalls of the same length, with no sound run between them, pass for a fast clock.
 
-**Given up.** The first runs with such a clock have exactly the inputs of a stall, so no fix is possible for them (`TestOpenBugANewlyFastClockBlindsARunUntilItsFirstBlock`).
-The hub's word cannot decide, since the check is there for a stalled server beside a cheating hub.
+**No fix is possible for the first runs** (`TestOpenBugANewlyFastClockBlindsARunUntilItsFirstBlock`). Take a phone whose clock says 16:00, while all its servers and its hub show a tip of 12:00.
+In one history it is 12:00 and the clock is fast. In the other it is 16:00, the servers have stalled, and the hub has closed the channel in a block that they lack.
+The phone has the same disk, clock and messages in both, since an Electrum server gives no date and the hub may lie. It should take a payment in the first, and loses that payment in the second.

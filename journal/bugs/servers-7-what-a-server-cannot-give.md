@@ -17,5 +17,6 @@ A spend that the phone has broadcast is looked for in the history of the first s
 
 A coin that the unspent outputs lack is looked up by its outpoint, if the server speaks version 1.7 (`TestAnothersSpendFromABusyAddressIsFoundByItsOutpoint`). That is done for up to 100 coins in a block.
 
-**Given up for older servers.** They name a spend only in a history, so one that another node publishes is found only if it pays a watched script. To drop a coin because a list lacks it would let one server erase a wallet with no proof.
+**No fix is possible for older servers.** They name a spend only in a history, so one that another node publishes is found only if it pays a watched script. A server that refuses both lists gives the same answers whether the coin is spent or not.
+One that lists the unspent outputs gives the same answers for a spent coin as a liar does for an unspent one, so to drop that coin would let a server erase a wallet. Only downloading every transaction could tell, which is what a Bitcoin node does.
 The balance stays `incomplete`. `TestOpenBugASpendFromABusyAddressIsNotFound` shows it.

@@ -5,7 +5,7 @@ The model that listed what was known to be wrong with 0.4.0 found these. Each no
 | Bug | What stays wrong | Why it was not fixed | Test |
 | --- | --- | --- | --- |
 | unlisted-5 | Nine thefts still work on plain HTLCs | Under BOLT 3 the payer may take an HTLC back at its expiry, and the payee cannot make a miner take its close. The claim window is the cure, and needs both ends. Refusing plain payments would cut off lnd, Core Lightning and 0.3.0 | The nine of [checks-4](checks-3-checks-that-had-been-loosened.md) |
-| unlisted-8 | After a deep reorg, a channel cannot close on its old funding | A locked splice's money may be spent, and the old funding may then be too small for any commitment with the new balances. So only a later lock helps, and the brief fixes it at 3 confirmations | `TestOpenBugADeepReorgOfAUsedSpliceLeavesNoCommitment` |
+| unlisted-8 | After a deep reorg, a channel cannot close on its old funding | A locked splice's money may be spent, and the old funding may then be too small for any commitment with the new balances. [Two cures failed](unlisted-8-a-deep-reorg-of-a-used-splice.md) | `TestOpenBugADeepReorgOfAUsedSpliceLeavesNoCommitment` |
 | unlisted-10 | Servers that all hide a close are believed | No fix is possible without whole blocks, since no proof shows that a transaction is absent | `TestOpenBugServersThatAllHideACloseAreBelieved` |
 | unlisted-11 | A payee that is off for its whole window loses the payment | Only a watchtower helps, which is a new feature | `TestOpenBugAPayeeThatSleepsThroughItsWindowLosesThePayment` |
 | unlisted-13 | A peer burns our money as the fee of a close. At 30 sat/vB, 24,000 sat of its HTLCs add 103,200 sat | BOLT 3 has the opener pay for every output. A lower or shared limit could narrow it, but would make unlisted-44 worse, and strangers could fill it | `TestOpenBugAPeerBurnsOurMoneyAsTheFeeOfACloseAtNoCost` |
