@@ -21,6 +21,7 @@ Only the chosen design was built. The others were rejected by reasoning, unless 
 | A single machine | Flushes the mark before any effect leaves, in place of the flush of the log's receipt. It stays at three syncs for each flush | A fourth sync |
 | A cluster's machine | A background write each second and at a stop. After a crash of the process, the note in shared memory covers that second | A sync on the path of payments: a slow root disk would stall them |
 | A directory that returns to an earlier host | It lists the lineages that it has left, so their marks count as missing | Any other lineage proves it stale: every move back would close the channels |
+| A mark of a lineage that it has never met | It is stale if that lineage went on from it and served. Otherwise the operator decides | Ordering the two by dates, which was [built three times](bugs/backups-5-a-move-to-a-used-host.md) |
 | The wrong volume was mounted | The mark keeps the displaced position until the node goes on from the stale one, so the right volume can be put back | Overwriting it at once: a slip would make the only current copy stale |
 | A copy is started beside the node | The mark is locked. The copy is judged by it, and cannot write it | |
 | Two of a group's three disks are stale | The group waits for the right disks or an override | |

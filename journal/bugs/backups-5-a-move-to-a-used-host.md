@@ -1,6 +1,6 @@
-# backups-5, fringe-2, fringe-4, replicas-9, warden-3, warden-5, usher-3: a mark of an unknown lineage was taken for proof
+# backups-5, fringe-2, fringe-4, replicas-9, warden-3, warden-5, usher-3, mason-2 to 5: a mark of an unknown lineage was taken for proof
 
-Found by the models that tested backups, replicas and the operator's tools. **Fixed.** The last section has the rule that stands, and the others say how we came to it.
+Found by the models that tested backups, replicas and the operator's tools. **Fixed.** The last two sections have the rule that stands, and the others say how we came to it.
 
 **How it showed.** A hub that moved back to its old hosts, or to hosts where a restore had been rehearsed, froze every channel. So did an upgrade from 0.3.0 that followed a failed or rehearsed one (fringe-2),
 and one start without `records/HISTORY` (replicas-9). A copy from before a lone hub became a cluster ran as a second hub (fringe-4).
@@ -67,7 +67,7 @@ The new host has the very bytes of warden-4, so no rule can be right in both. Ou
 A directory is stale only if the mark shows a run that served and that it lacks, if it has gone back in its own lineage, or if `recover` has given it up on its own host.
 It passes unasked only if it is put back, or if the mark is one that it knows. All other marks leave it undecided. A node in an app has no operator, and takes that for stale, as in 0.4.0.
 
-The times of service are gone, and one date takes their place. They had guessed the other way, and so hid two restores that 0.4.0 noticed: a later backup on a host where an earlier one was rehearsed, and a trial that served as the hub stopped.
+The times of service are gone. They had guessed the other way, and so hid two restores that 0.4.0 noticed: a later backup on a host where an earlier one was rehearsed, and a trial that served as the hub stopped.
 
 | Also mended | Cause | Test |
 | --- | --- | --- |
@@ -84,4 +84,18 @@ The times of service are gone, and one date takes their place. They had guessed 
 
 **What was rejected.** Running halted until the operator answers. Every channel and group would need a fifth state, for a wait that begins only while the operator is at the keyboard.
 
-**By design.** A copy that has met a peer or taken a request after the hub's last service has confirmed something that the hub lacks, so the hub is stale on that host. A run of 0.4.0, or of a cluster that is not finalized, counts as such.
+## No date is proof
+
+The model that attacked that rule found four more faults. All are fixed.
+
+| Bug | How it showed, and why | Fix | Test |
+| --- | --- | --- | --- |
+| mason-3 | A hub was frozen where a trial had taken a request, if it had crashed or the trial was stopped last. We still ordered two lineages by their dates, and both dates were inexact | The mark lists the last 128 points from which the directories that served there went on. Only a directory that last served at or before one is stale | `TestAHubMovesToAHostWhereATrialTookARequestAfterItsLastRun` |
+| mason-2 | After usher-3's scene the real cluster gave itself up, since the copy's declaration stayed in the mark | It ends when another directory passes | `TestAClusterThatIsDeclaredCurrentDoesNotGiveItselfUp` |
+| mason-4 | A cluster's backup that had once been started on a new host passed there later, as put back | Only a directory that has served on a host is put back there | `TestABackupThatWasLookedAtOnANewHostDoesNotPassThereLater` |
+| mason-5 | `--declare-current` travelled with a copy | It stores the directory's imprint | The same |
+
+That removes the hourly write of a date, and adds 3 kB to the mark's slot, within the block that it already had. A backup that is older than those 128 points, or that meets an unknown mark of 0.4.0, is undecided where it was stale.
+A look at a lone hub's copy leaves no mark, so the next start on that host is as on any new one (known-4).
+
+**By design.** If a copy that has all the hub's records meets a peer or takes a request, it has taken the hub's place, and the hub is stale on that host. A run of 0.4.0, or of a cluster that is not finalized, counts as such.

@@ -16,17 +16,21 @@ import (
 // The mark's file has two slots, in blocks of their own, which are written in turn. A power cut can tear one write,
 // and the other slot then holds the record before it.
 //
-//	slot:      sequence u64, standing, machines u32, drained u8, checksum u32, interlude, checksum u32
-//	interlude: standing, date u64, point, open u8, by a copy u8, word u8
+//	slot:      sequence u64, standing, machines u32, drained u8, checksum u32, interlude, checksum u32, 128 forebear points, checksum u32
+//	interlude: standing, point, open u8, by a copy u8, word u8
 //	standing:  point, superseded point
 //	point:     lineage u64, segment u64, offset u64
 //
-// Each checksum covers all the fields before it. 0.4.0 writes only as far as the first, which voids the rest.
+// The first two checksums cover all the fields before them. 0.4.0 writes only as far as the first, which voids the interlude.
+// The last covers only the forebears, so that a torn write which does not change them leaves them whole.
 const (
 	slots      = 2
 	slotStride = 4096
 	headSize   = 65
-	slotSize   = headSize + 87
+	// The interlude ends within the first sector, so that no power cut voids it alone.
+	middleEnd = headSize + 79
+	pointSize = 24
+	slotSize  = middleEnd + len(forebears{})*pointSize + 4
 
 	// Category is the one in which the file is opened. Unlike others, it is overwritten in place.
 	Category vfs.DiskWriteCategory = "freshness-mark"
@@ -40,6 +44,7 @@ type record struct {
 	standing
 	cluster   Cluster
 	interlude interlude
+	forebears forebears
 }
 
 // standing is what a directory is judged by.
@@ -53,9 +58,13 @@ func (r *record) appendTo(b []byte) []byte {
 	b = appendStanding(le.AppendUint64(b, r.sequence), r.standing)
 	b = appendBool(le.AppendUint32(b, uint32(r.cluster.Machines)), r.cluster.Drained)
 	sum, i := crc32.ChecksumIEEE(b), &r.interlude
-	b = appendPoint(appendDated(le.AppendUint32(b, sum), i.before), i.origin)
+	b = appendPoint(appendStanding(le.AppendUint32(b, sum), i.before), i.origin)
 	b = append(appendBool(appendBool(b, i.open), i.byCopy), byte(i.word))
-	return le.AppendUint32(b, crc32.Update(sum, crc32.IEEETable, b[headSize:]))
+	b = le.AppendUint32(b, crc32.Update(sum, crc32.IEEETable, b[headSize:]))
+	for _, p := range r.forebears {
+		b = appendPoint(b, p)
+	}
+	return le.AppendUint32(b, crc32.ChecksumIEEE(b[middleEnd:]))
 }
 
 func appendBool(b []byte, set bool) []byte {
@@ -69,12 +78,6 @@ func appendStanding(b []byte, s standing) []byte {
 	return appendPoint(appendPoint(b, s.point), s.superseded)
 }
 
-func appendDated(b []byte, d dated) []byte {
-	return le.AppendUint64(appendStanding(b, d.standing), uint64(d.date))
-}
-
-func parseDated(b []byte) dated { return dated{parseStanding(b), int64(le.Uint64(b[48:]))} }
-
 func parseStanding(b []byte) standing { return standing{parsePoint(b), parsePoint(b[24:])} }
 
 func appendPoint(b []byte, p point) []byte {
@@ -87,9 +90,14 @@ func parsePoint(b []byte) point {
 
 func parseSlot(b *[slotSize]byte) (r record, whole bool) {
 	r = record{sequence: le.Uint64(b[:]), standing: parseStanding(b[8:]), cluster: Cluster{Machines: int(le.Uint32(b[56:])), Drained: b[60] != 0}}
-	sum, i := crc32.ChecksumIEEE(b[:61]), b[headSize:]
-	if le.Uint32(i[83:]) == crc32.Update(sum, crc32.IEEETable, i[:83]) {
-		r.interlude = interlude{before: parseDated(i), origin: parsePoint(i[56:]), open: i[80] != 0, byCopy: i[81] != 0, word: word(i[82])}
+	sum, i, f := crc32.ChecksumIEEE(b[:61]), b[headSize:middleEnd-4], b[middleEnd:slotSize-4]
+	if le.Uint32(b[middleEnd-4:]) == crc32.Update(sum, crc32.IEEETable, i) {
+		r.interlude = interlude{before: parseStanding(i), origin: parsePoint(i[48:]), open: i[72] != 0, byCopy: i[73] != 0, word: word(i[74])}
+	}
+	if le.Uint32(b[slotSize-4:]) == crc32.ChecksumIEEE(f) {
+		for n := range r.forebears {
+			r.forebears[n] = parsePoint(f[n*pointSize:])
+		}
 	}
 	return r, le.Uint32(b[61:]) == sum
 }

@@ -11,8 +11,8 @@ import (
 
 func TestATornWriteLeavesTheRecordBeforeIt(t *testing.T) {
 	first := standing{point{7, wal.Position{Segment: 3, Offset: 100}}, point{5, wal.Position{Segment: 9, Offset: 70}}}
-	before := record{1, first, Cluster{Machines: 4, Drained: true}, interlude{true, dated{first, -6}, point{Lineage: 8}, true, disputed}}
-	after := record{2, standing{point: point{7, wal.Position{Segment: 4, Offset: 44}}}, Cluster{Machines: 5}, interlude{open: true}}
+	before := record{1, first, Cluster{Machines: 4, Drained: true}, interlude{true, first, point{Lineage: 8}, true, disputed}, forebears{3: first.point}}
+	after := record{2, standing{point: point{7, wal.Position{Segment: 4, Offset: 44}}}, Cluster{Machines: 5}, interlude{open: true}, forebears{first.superseded}}
 	for torn := range int64(slotSize) {
 		files := vfs.NewMem()
 		holds := func(want record) {
@@ -28,10 +28,13 @@ func TestATornWriteLeavesTheRecordBeforeIt(t *testing.T) {
 		holds(after)
 		_, err = f.WriteAt([]byte{^f.slot[torn]}, torn)
 		require.NoError(t, err)
-		if torn < headSize {
+		switch {
+		case torn < headSize:
 			holds(before)
-		} else { // That is what a write by 0.4.0 leaves.
-			holds(record{after.sequence, after.standing, after.cluster, interlude{}})
+		case torn < middleEnd: // That is what a write by 0.4.0 leaves.
+			holds(record{after.sequence, after.standing, after.cluster, interlude{}, after.forebears})
+		default:
+			holds(record{after.sequence, after.standing, after.cluster, after.interlude, forebears{}})
 		}
 	}
 }

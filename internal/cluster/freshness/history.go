@@ -39,6 +39,26 @@ type history struct {
 	Findings
 }
 
+// forebears is the end of the Past of the directories that have served on a host. It orders their lineages and a directory that has met none of them.
+type forebears [128]point
+
+func (f *forebears) add(past []point) {
+	for _, p := range past[max(0, len(past)-len(f)):] {
+		if !slices.Contains(f[:], p) {
+			copy(f[1:], f[:])
+			f[0] = p
+		}
+	}
+}
+
+// judge takes where a directory last served. If none of the others went on from there, each has records that the other lacks.
+func (f *forebears) judge(last point) verdict {
+	if last.Lineage == 0 || slices.ContainsFunc(f[:], func(p point) bool { return p.reaches(last) }) {
+		return stale
+	}
+	return undecided
+}
+
 // verdict is what a start finds. A greater one is worse.
 type verdict int
 
@@ -50,8 +70,8 @@ const (
 	stale
 )
 
-// judge compares the end of the log with the mark, which is zero if the host has none. byDate counts if their positions do not compare.
-func (h *history) judge(end wal.Position, mark standing, byDate verdict) verdict {
+// judge compares the end of the log with the mark, which is zero if the host has none. unmet is the verdict if their positions do not compare.
+func (h *history) judge(end wal.Position, mark standing, unmet verdict) verdict {
 	reaches := point{h.Lineage, end}.reaches
 	displaced := reaches(mark.superseded) || mark.superseded.Lineage != 0 && mark.Lineage != h.Lineage && h.accountsFor(mark.superseded)
 	switch absent := h.accountsFor(mark.point); {
@@ -62,10 +82,10 @@ func (h *history) judge(end wal.Position, mark standing, byDate verdict) verdict
 	case h.hasMet(mark.Lineage):
 		return stale
 	}
-	return byDate
+	return unmet
 }
 
-// hasMet reports whether a lineage's positions compare with some that the directory knows. No date outweighs those.
+// hasMet reports whether a lineage's positions compare with some that the directory knows.
 func (h *history) hasMet(lineage uint64) bool {
 	return lineage == h.Lineage || slices.ContainsFunc(h.Past, func(p point) bool { return p.Lineage == lineage })
 }
@@ -74,9 +94,13 @@ func (h *history) accountsFor(mark point) bool {
 	return mark.Lineage == 0 || slices.ContainsFunc(h.Past, func(p point) bool { return p.Lineage == mark.Lineage && !p.End.Before(mark.End) })
 }
 
-// branch begins a new lineage at the end of the log.
-func (h *history) branch(lineage uint64, end wal.Position, mark point) {
-	for _, p := range []point{mark, {h.Lineage, end}} {
+// branch begins a new lineage at the end of the log. A stale directory has lost some of its Past, which the mark gives back.
+func (h *history) branch(lineage uint64, end wal.Position, mark *record, found verdict) {
+	past := []point{{h.Lineage, end}, mark.point}
+	if found == stale {
+		past = append(past, mark.forebears[:]...)
+	}
+	for _, p := range slices.Backward(past) {
 		if !h.accountsFor(p) {
 			h.Past = append(h.Past, p)
 		}

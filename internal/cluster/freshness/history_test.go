@@ -124,8 +124,6 @@ func (e *estate) noteVisit(host int, b backup) {
 
 func (e *estate) end(p *process) {
 	require.NoError(e.t, p.mark.Accept())
-	tick()
-	p.mark.NoteService()
 	p.finish()
 }
 
@@ -151,8 +149,6 @@ func (e *estate) serve(meanwhile func()) freshness.Findings {
 	p := e.engaged(e.current, e.marks[e.home])
 	require.NoError(e.t, p.mark.Accept())
 	meanwhile()
-	tick()
-	p.mark.NoteService()
 	e.runs++
 	e.servedAt[e.home], e.visits[e.home] = e.runs, nil
 	return p.finish()
@@ -383,8 +379,6 @@ func TestATrialIsStaleOnAHostWhereACopyOfTheHubHasServed(t *testing.T) {
 	trial := e.engaged(e.copyOf(e.current), t.TempDir())
 	e.current = e.copyOf(e.current)
 	e.serve(func() {})
-	tick()
-	trial.mark.NoteService()
 	trial.finish()
 	require.NotZero(t, e.start(trial.path, e.marks[0], false).finish().Stale)
 }

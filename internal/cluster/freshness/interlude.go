@@ -1,7 +1,5 @@
 package freshness
 
-import "time"
-
 // A run that meets no peer and takes no request revokes nothing and confirms nothing, so no directory is stale for lacking it.
 // That is what tells a rehearsal, or a look at an old directory, from the real node.
 
@@ -9,7 +7,7 @@ import "time"
 type interlude struct {
 	open bool
 	// before is the mark as they found it.
-	before dated
+	before standing
 	// origin is where the last of their directories that passed had served until, or zero if that is unknown.
 	origin point
 	// byCopy says that one of those was a copy. Its original is then behind the mark, and is no backup.
@@ -28,21 +26,14 @@ const (
 	disputed
 )
 
-// dated has its date in Unix microseconds.
-type dated struct {
-	standing
-	date int64
-}
-
-// judge reconsiders a directory that the mark accuses, and that may lack only the runs of the interlude. lineage is the mark's, and written its date.
-func (i interlude) judge(h *history, here point, s served, lineage uint64, written time.Time) verdict {
-	before := h.judge(here.End, i.before.standing, s.judge(time.UnixMicro(i.before.date)))
-	found, last := max(missing, before, h.judge(here.End, standing{point: i.origin}, undecided)), *s.Origin
+// judge reconsiders a directory that the mark accuses, and that may lack only the runs of the interlude. last is where it last served.
+func (i interlude) judge(h *history, here, last point, mark *record) verdict {
+	found := max(missing, h.judge(here.End, i.before, mark.forebears.judge(last)), h.judge(here.End, standing{point: i.origin}, undecided))
 	servedHere := last.Lineage != 0 && last.Lineage == i.before.Lineage
 	switch {
-	case here == point{}, here.Lineage == lineage && !i.byCopy: // It has gone back, whatever it lacks.
+	case here == point{}, here.Lineage == mark.Lineage && !i.byCopy: // It has gone back, whatever it lacks.
 		return stale
-	case i.word == noWord && (servedHere || last.Lineage != 0 && last == i.origin):
+	case i.word == noWord && servedHere:
 		return found
 	case i.word == replaced && servedHere:
 		return stale
@@ -64,10 +55,12 @@ func (m *Mark) joinInterlude(passed, copied, resumes bool) {
 	i := &m.last.interlude
 	known := i.open && resumes // A stale directory passes at its second start.
 	if !i.open {
-		*i = interlude{open: true, before: dated{m.last.standing, m.written.UnixMicro()}}
+		*i = interlude{open: true, before: m.last.standing}
 	}
 	if origin := *m.served.Origin; passed && !known && origin.Lineage != 0 {
-		i.origin = origin
+		if i.origin = origin; i.word == disputed {
+			i.word = noWord
+		}
 	}
 	i.byCopy = i.byCopy || passed && copied
 }
@@ -78,9 +71,12 @@ func (m *Mark) Serve() {
 	m.serve.Do(func() {
 		m.mu.Lock()
 		m.last.interlude = interlude{}
+		m.last.forebears.add(m.past)
 		m.mu.Unlock()
-		m.serving.Store(true)
-		m.NoteService()
+		m.saving.Lock()
+		defer m.saving.Unlock()
+		m.served = served{HasHistory: true}
+		m.saveServed()
 	})
 }
 

@@ -1,7 +1,7 @@
 // Package freshness finds out whether a data directory is stale, that is, restored from a backup or snapshot.
 //
 // No disk can show that it is old, so a machine records how far its log has got in a mark outside the directory. A mark
-// that is ahead of the log, or is that of a copy which has served since this one did, proves the directory stale. A missing mark is
+// that is ahead of the log, or is that of a copy which went on from this one and served, proves the directory stale. A missing mark is
 // only a sign of a restore. A mark that matches proves nothing, since a snapshot of the whole host has one. If another copy's mark
 // fits both a move and a restore, the start is refused until the operator says which it is.
 //
@@ -76,6 +76,8 @@ type Mark struct {
 	// saving is held while a file of the directory is changed.
 	saving sync.Mutex
 	served served
+	// past is the history's.
+	past []point
 
 	mu      sync.Mutex
 	log     *slog.Logger
@@ -86,10 +88,8 @@ type Mark struct {
 	// adopt is set until the mark is this directory's. It records that it is.
 	adopt func() error
 	// idle says that the mark is not to be written yet.
-	idle atomic.Bool
-	// serving says that Serve has been called.
-	serving atomic.Bool
-	serve   sync.Once
+	idle  atomic.Bool
+	serve sync.Once
 }
 
 // ErrUndecided refuses a start. It leaves the mark and the directory's findings as they were.
@@ -119,7 +119,7 @@ func Open(cfg Config, dir *store.Directory, end wal.Position) (*Mark, error) {
 		m.fail(unopened)
 	}
 	judged := m.last
-	if err := m.reconcile(cfg, &h, end, declared.current); err != nil {
+	if err := m.reconcile(cfg, &h, end, declared.current != nil && *declared.current == dir.Imprint()); err != nil {
 		return nil, errors.Join(err, m.Close())
 	}
 	if declared != (declaration{}) {
@@ -179,9 +179,9 @@ func (m *Mark) weigh(h *history, here point, wasCluster bool) verdict {
 	if m.served.succeeds(m.written) {
 		return h.judge(here.End, m.last.standing, missing)
 	}
-	found := h.judge(here.End, m.last.standing, m.served.judge(m.written))
+	found := h.judge(here.End, m.last.standing, m.last.forebears.judge(*m.served.Origin))
 	if i := m.last.interlude; found >= undecided && i.open && !wasCluster {
-		return i.judge(h, here, m.served, m.last.Lineage, m.written)
+		return i.judge(h, here, *m.served.Origin, &m.last)
 	}
 	return found
 }
@@ -219,7 +219,7 @@ func (m *Mark) reconcile(cfg Config, h *history, end wal.Position, declaredCurre
 	// A cluster's copy that matches the mark keeps its lineage, so that positions and not dates judge the backups from before it.
 	branches := found != unremarkable || h.Lineage == 0 || unwitnessed || cfg.Lazy && copied
 	if branches {
-		h.branch(cfg.Random()|1, end, m.last.point)
+		h.branch(cfg.Random()|1, end, &m.last, found)
 	}
 	if copied || branches {
 		h.Imprint = dir.Imprint()
@@ -227,6 +227,7 @@ func (m *Mark) reconcile(cfg Config, h *history, end wal.Position, declaredCurre
 			return err
 		}
 	}
+	m.past = h.Past
 	m.joinInterlude(found != stale, copied, wroteMark)
 	if cfg.KnownStale && !byThisMark {
 		m.last.interlude.word = cmp.Or(m.last.interlude.word, disputed)
@@ -274,7 +275,6 @@ func (m *Mark) Take() error {
 		err = m.file.Sync() // which keeps its date through a power cut
 	}
 	m.idle.Store(false)
-	m.NoteService()
 	if err == nil && m.adopt != nil {
 		return m.adopt()
 	}

@@ -13,10 +13,8 @@ const (
 	clockSlack = 10 * time.Minute
 )
 
-// served orders a directory and a mark of a lineage that it has never met, which positions cannot.
+// served is what a directory knows of its own service.
 type served struct {
-	// Until is when the directory was last in service.
-	Until time.Time `json:",omitzero"`
 	// Succeeds is when it took the place of all that had run before. It lasts until it serves, so that no later backup has it.
 	Succeeds time.Time `json:",omitzero"`
 	// HasHistory says that the directory has had its historyFile, so that the lack of it is damage.
@@ -30,30 +28,10 @@ func (s *served) succeeds(written time.Time) bool {
 	return written.Before(s.Succeeds) && s.Succeeds.Before(time.Now().Add(clockSlack))
 }
 
-// judge takes the time until which another copy served. If this one has served since, either may have been a trial, and this one may be a backup.
-func (s *served) judge(until time.Time) verdict {
-	if s.Until.After(until) {
-		return undecided
-	}
-	return stale
-}
-
 // Succeed records that a directory which has no history yet takes the place of all that ran before a time. It is a restored backup
 // that is labelled as one, or has been run until then by a release that kept no mark.
 func Succeed(dir *store.Directory, at time.Time) error {
 	return dir.Save(servedFile, served{Succeeds: at})
-}
-
-// NoteService records that the node is in service on this directory now, unless it has served nobody yet.
-// A failure only leaves an earlier date, which errs toward stale.
-func (m *Mark) NoteService() {
-	if m.idle.Load() || !m.serving.Load() {
-		return
-	}
-	m.saving.Lock()
-	defer m.saving.Unlock()
-	m.served = served{Until: time.Now(), HasHistory: true}
-	m.saveServed()
 }
 
 func (m *Mark) saveServed() {

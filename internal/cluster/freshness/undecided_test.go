@@ -72,8 +72,6 @@ func (s stage) vouchFor(data string, host int) {
 func (s stage) serve(data string, host int) {
 	p := s.open(data, host)
 	require.NoError(s.t, p.mark.Engage())
-	tick()
-	p.mark.NoteService()
 	require.Zero(s.t, p.finish().Stale)
 }
 
@@ -121,8 +119,6 @@ func TestATrialThatServesAsAMovedHubStopsDoesNotPassOnItsHost(t *testing.T) {
 		trial := s.open(s.copyOf(left), 2)
 		require.NoError(s.t, trial.mark.Engage())
 		s.serve(s.copyOf(left), 1)
-		tick()
-		trial.mark.NoteService()
 		trial.finish()
 		require.Nil(s.t, s.try(trial.path, 1))
 	})
@@ -161,5 +157,38 @@ func TestTheOperatorsWordOutweighsNoProofAndLastsForOneStart(t *testing.T) {
 		s.rehearse(backup, 1)
 		require.Nil(s.t, s.try(s.copyOf(hub), 1))
 		require.NotZero(s.t, s.open(backup, 0).finish().Stale)
+	})
+}
+
+func TestAHubMovesToAHostWhereATrialTookARequestAfterItsLastRun(t *testing.T) {
+	play(t, func(s stage, hub string) {
+		trial := s.copyOf(hub)
+		s.serve(hub, 0)
+		s.serve(trial, 1)
+		s.vouchFor(s.copyOf(hub), 1)
+	})
+}
+
+func TestAClusterThatIsDeclaredCurrentDoesNotGiveItselfUp(t *testing.T) {
+	play(t, func(s stage, hub string) {
+		trial := s.copyOf(hub)
+		require.NoError(s.t, freshness.DeclareStale(trial))
+		s.open(trial, 0).finish()
+		require.NoError(s.t, freshness.DeclareCurrent(hub))
+		p := s.open(hub, 0)
+		require.False(s.t, p.mark.Displaces)
+		p.finish()
+		s.open(s.copyOf(hub), 0).finish()
+		s.serve(hub, 0)
+	})
+}
+
+func TestABackupThatWasLookedAtOnANewHostDoesNotPassThereLater(t *testing.T) {
+	play(t, func(s stage, backup string) {
+		look := s.open(s.copyOf(backup), 1)
+		require.NoError(s.t, look.mark.Take())
+		look.finish()
+		require.NoError(s.t, freshness.DeclareCurrent(backup))
+		require.Nil(s.t, s.try(s.copyOf(backup), 1), "nor does the operator's word pass to a copy")
 	})
 }

@@ -9,7 +9,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"harborlane.example/spliced/internal/cluster/freshness"
 	"harborlane.example/spliced/internal/cluster/replica"
 )
 
@@ -23,8 +22,6 @@ type estate struct {
 	backups [][]string
 	// states has each host's state directory.
 	states [3]string
-	// replaced has the machines that have gone on from another disk, which may not know the marks on their earlier hosts.
-	replaced [3]bool
 }
 
 // serve waits until every machine has a new key, and is done with its start.
@@ -66,13 +63,6 @@ func (e *estate) someRestore() func(*replica.Config) {
 
 func (e *estate) empty(cfg *replica.Config) { cfg.Dir = e.t.TempDir() }
 
-func (e *estate) replace(machines []int, disk func(*replica.Config)) {
-	e.restart(machines, disk)
-	for _, m := range machines {
-		e.replaced[m] = true
-	}
-}
-
 // rehearse starts a backup on new hosts, and returns their state directory.
 func (e *estate) rehearse() string {
 	restore, state := e.someRestore(), e.t.TempDir()
@@ -86,7 +76,7 @@ func (e *estate) rehearse() string {
 // override goes on from one disk, after the other two have been lost.
 func (e *estate) override(disk func(*replica.Config)) {
 	order := e.rand.Perm(3)
-	e.replace(order[:2], disk)
+	e.restart(order[:2], disk)
 	e.waitsFor(order[0], "old or empty disks")
 	require.True(e.t, e.hosts[order[0]].Override(shard(0)))
 }
@@ -99,11 +89,7 @@ var acts = []struct {
 	{"a backup", (*estate).backUp},
 	{"a move", func(e *estate) {
 		host := e.states[e.rand.IntN(len(e.states))]
-		e.restart(e.rand.Perm(3)[e.rand.IntN(3):], func(cfg *replica.Config) {
-			if cfg.Dir, cfg.StateDir = e.copyOf(cfg.Dir), host; e.replaced[cfg.Self] {
-				require.NoError(e.t, freshness.DeclareCurrent(cfg.Dir))
-			}
-		})
+		e.restart(e.rand.Perm(3)[e.rand.IntN(3):], func(cfg *replica.Config) { cfg.Dir, cfg.StateDir = e.copyOf(cfg.Dir), host })
 	}},
 	{"empty mounts", func(e *estate) { e.withFounders(e.empty, func() { e.waitsFor(0, "old or empty disks") }) }},
 	{"a mistaken start", func(e *estate) {
@@ -119,7 +105,7 @@ var acts = []struct {
 	{"a look at a copy", func(e *estate) {
 		e.withFounders(func(cfg *replica.Config) { cfg.Dir = e.copyOf(cfg.Dir) }, e.allSettled)
 	}},
-	{"one old disk", func(e *estate) { e.replace(e.rand.Perm(3)[:1], e.someRestore()) }},
+	{"one old disk", func(e *estate) { e.restart(e.rand.Perm(3)[:1], e.someRestore()) }},
 	{"an override of empty disks", func(e *estate) { e.override(e.empty) }},
 	{"an override of old disks", func(e *estate) { e.override(e.someRestore()) }},
 }

@@ -105,7 +105,6 @@ func Open(cfg Config) (*Host, error) {
 	h.db.Pace(h.urgency)
 	h.measureSpace()
 	h.running.Go(h.watchSpace)
-	h.running.Go(h.noteService)
 	for _, w := range h.workers {
 		h.running.Go(w.run)
 	}

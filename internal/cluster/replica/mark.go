@@ -89,22 +89,6 @@ func (h *Host) noteServing() {
 // reportsServing is false while a machine may run 0.4.0, which does not. Every run then counts as one that serves.
 func (h *Host) reportsServing() bool { return h.Version(h.cfg.Self).Format >= 8 }
 
-// serviceEvery is how old the directory's date of service can be after a crash.
-const serviceEvery = time.Hour
-
-// noteService keeps that date until the Host stops.
-func (h *Host) noteService() {
-	due := time.NewTicker(serviceEvery)
-	defer due.Stop()
-	for !h.stopped() {
-		select {
-		case <-due.C:
-		case <-h.stopping:
-		}
-		h.mark.NoteService()
-	}
-}
-
 // heedMark tells a cluster's Cores what the mark has found. It comes before the workers run.
 func (h *Host) heedMark() {
 	stale := h.mark.Found.Stale != 0
