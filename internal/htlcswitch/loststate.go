@@ -110,9 +110,11 @@ type review struct {
 	Rollback uint32 `cbor:"7,keyasint,omitzero"`
 	// FromSeed says that the disk was empty, and not old. No channel is in doubt then, so it is no part of the epoch.
 	FromSeed bool `cbor:"8,keyasint,omitzero"`
-	// FirstTip is the height of the first newest block since the outset. Mined is the date of the next, which was found after the restore.
+	// FirstTip is the height of the first newest block since the outset. Mined is the date of the next, which was found after the restore unless the server lagged.
 	FirstTip int32     `cbor:"9,keyasint,omitzero"`
 	Mined    time.Time `cbor:"10,keyasint,omitzero"`
+	// SetBack is the clock's first reading that was behind At.
+	SetBack time.Time `cbor:"11,keyasint,omitzero"`
 }
 
 // restoredBy is a date that nothing of a lost state comes after.
@@ -135,18 +137,26 @@ func (sw *Switch) NoteTip(height int32, stamp time.Time) {
 		}
 		sw.env.Put([]byte(keyspace.Review), codec.Marshal(r))
 	}
-	sw.redateRestore()
 }
 
 // clockJitter is how far two clocks can differ with neither of them wrong.
 const clockJitter = 2 * time.Minute
 
-// redateRestore gives a restore the chain's date, once the clock too says that it was fast then.
-// The clock alone is not enough, since a slow one would let an invoice be paid twice. Nor is a block, which its miner can backdate.
+// redateRestore corrects a date that came from a fast clock. The clock that has been set back and the next block each
+// give a date after the restore. It takes the later, since either may be too early, which would let an invoice be paid twice.
 func (sw *Switch) redateRestore() {
 	r := sw.review
-	if r != nil && !r.Mined.IsZero() && r.Mined.Before(r.restoredBy()) && r.At.Sub(sw.env.Now()) > clockJitter {
-		r.Ceiling = r.Mined
+	if r == nil || format.Active() < 8 || !r.Ceiling.IsZero() {
+		return
+	}
+	noticed := r.SetBack.IsZero() && r.At.Sub(sw.env.Now()) > clockJitter
+	if noticed {
+		r.SetBack = sw.env.Now()
+	}
+	if !r.SetBack.IsZero() && !r.Mined.IsZero() {
+		r.Ceiling = slices.MaxFunc([]time.Time{r.SetBack, r.Mined}, time.Time.Compare)
+	}
+	if noticed || !r.Ceiling.IsZero() {
 		sw.env.Put([]byte(keyspace.Review), codec.Marshal(r))
 	}
 }

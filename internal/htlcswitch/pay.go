@@ -95,7 +95,6 @@ func checkPay(pay *op.Pay) *op.Error {
 }
 
 func (sw *Switch) pay(c *group.Call, pay *op.Pay) {
-	sw.redateRestore()
 	err := cmp.Or(checkPay(pay), sw.prunedPayment(pay.Hash))
 	if err == nil && sw.mayHavePaid(pay) {
 		err = errForgotten

@@ -266,6 +266,7 @@ func (sw *Switch) Tick() (wake time.Time) {
 		sw.beginReview()
 	}
 	sw.expireInvoices()
+	sw.redateRestore()
 	sw.reviewSome()
 	sw.seekOrphans()
 	sw.carrier.tick()

@@ -66,3 +66,22 @@ func TestASlowClockDoesNotRedateARestore(t *testing.T) {
 	w.restartPhone(-time.Hour)
 	require.False(t, w.tries(before))
 }
+
+func TestAnOldBlockDoesNotRedateARestoreToBeforeItHappened(t *testing.T) {
+	t.Parallel()
+	const fast = 10 * time.Minute
+	w := newPhoneTown(t)
+	w.Sim.Skip(time.Hour)
+	before := w.Now()
+	w.payer.Stop()
+	w.Sim.Skip(fast)
+	w.payer.RestoreSeed(w.start - 10)
+	w.Run()
+	w.payer.Stop()
+	w.Sim.Skip(-fast - 40*time.Minute)
+	w.Mine(1)
+	w.restartPhone(41 * time.Minute)
+	w.Advance(time.Minute)
+	require.False(t, w.tries(before))
+	require.True(t, w.tries(w.Now()))
+}
