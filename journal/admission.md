@@ -159,7 +159,7 @@ In a small pair that was limited by its peers, it had 2,573 a second and 5.6 s a
 
 - **The hold-off has not been shown to help on real processes, and may hurt machines that are starved of CPU.** [The comparison](#did-these-changes-lower-goodput) needs a quiet host.
 - **The target of a p99 of 1.5 s is missed** on the whole of `surge.toml`, which [reached](../docs/performance.md#overload) 91% goodput and 2.4 s.
-- **On a starved host, some admitted attempts wait for up to 30 s and then end together.** The timeline's p99 falls by a second each second. We saw that with and without the last patch above, and did not find what holds them.
+- **On a starved host, some admitted attempts wait for up to 30 s and then end together.** The timeline's p99 falls by a second each second. We saw that with and without the last patch above, and have since [traced it](bugs/unlisted-27-admitted-payments-take-30-s.md).
 - **Real surges on a shared core are far from the targets, and too noisy to rank these designs.** We ran a shortened `surge.toml` at scale 0.15, offering 3,600 a second to three machines on one core of a busy host.
   Goodput and admitted p99 were 682 a second and 14 s when steering by two periods; 915 and 8 s by the standing wait; 476 and 14 s with the backoff too; and 325 and 38 s with the bound on the mean,
   in a run in which the peers got less than one core for a time. In the second run's profile the curve took 22%, socket calls 13%, handshakes 5%, blocks 4% and the admitter itself 2%.

@@ -6,7 +6,7 @@
 
 **Fix.** The 80 counts as the default if it stands under the comment that 0.3.0 wrote. Hints that name it are honoured for the usual 7 days.
 
-**Still open.** A hint from before the claim window lacks the window's 144 blocks, and a payer of 0.3.0 does not correct it. Honouring that hint would leave the hub no time to claim, so the payee must issue the invoice again.
+**Given up,** after [an attempt](unlisted-13-cures-that-were-worse.md). A hint from before the claim window lacks the window's 144 blocks, and a payer of 0.3.0 does not correct it. Honouring that hint would leave the hub no time to claim, so the payee must issue the invoice again.
 
 **Cost.** An operator who wants 80 must remove the comment.
 

@@ -6,7 +6,8 @@
 
 **Fix.** A term now says whether its leap took the operator's word, and the control group revokes every token when that count changes. Revoking at each leap would have ended them at a move to new hosts too. A transaction stores its askers, and each unasked bump is a charge of theirs. `/metrics` takes a token that opens nothing else, and the manual gives the other two a named token.
 
-**Still open.** A `read-only` token that was given out still reads the forwards, since programs of 0.4.0 rely on that. A splice that a token has queued outlasts its revocation.
+**Given up,** after [an attempt at each](unlisted-13-cures-that-were-worse.md). A `read-only` token that was given out still reads the forwards, since programs of 0.4.0 rely on that. A splice that a token has queued outlasts its revocation.
+An operator who renews a token sends the same call as one who has been robbed, and 0.4.0 promises the first that its payouts go on. Named tokens share their keys for the same reason: a retry under the renewed token must not pay twice.
 
 **Cost.** Named tokens must be made again after an override. A bump can take a token past its limit, which then refuses its next calls. Both need format 8.
 

@@ -62,3 +62,13 @@ func TestOpenBugAHubKeepsAFirstPaymentByWithholdingTheFunding(t *testing.T) {
 	m.Mine(20)
 	openbugs.Expect(m.T, "unlisted-9", p.Status != op.PaymentSucceeded || m.totals().Unconfirmed == 0, "the chain backs a payment that has succeeded", p.Status)
 }
+
+func TestOpenBugAQuotedFirstPaymentIsRefusedAfterASteepRise(t *testing.T) {
+	m := newMarket(t)
+	m.setRate(5)
+	pay, before := m.invoice(firstAmount), m.hubWorth()
+	m.setRate(50)
+	p := m.pay(m.payer.Node, pay, 15*time.Second)
+	m.Mine(6)
+	openbugs.Expect(t, "manual-18", p.Status == op.PaymentSucceeded, "a quote is honoured until it expires", p.Failure, m.hubWorth()-before)
+}
