@@ -233,6 +233,9 @@ func (c *onChain) remainder(tx *mined) {
 	switch {
 	case e.Sums == ledger.Sums{}:
 		return
+	case e.Amount > 0 && tx.Swept && !tx.funds: // A lost state has swept a channel that this one never had.
+		c.enter(ledger.Entry{At: tx.At, Kind: ledger.Close, Reference: tx.Parent.String(), Sums: ledger.Move(e.Amount, ledger.Others, ledger.Channels)})
+		e.Kind, e.Sums = ledger.Sweep, ledger.Move(e.Amount, ledger.Channels, ledger.Wallet)
 	case e.Amount > 0:
 		e.Kind, e.Script = ledger.Deposit, tx.Script
 	case e.Amount == 0:

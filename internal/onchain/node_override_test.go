@@ -500,3 +500,20 @@ func TestTheMailProvesThatAnOverrideHasLostTheRepeatOfAFailedPayment(t *testing.
 		})
 	}
 }
+
+func TestASweepOfAnEarlierRestoreIsNoDeposit(t *testing.T) {
+	t.Parallel()
+	w := newTown(t)
+	old := w.hub.Backup()
+	w.crowd(1, 1_000_000, 200_000)
+	restore := func() map[ledger.Kind]ln.Msat {
+		w.hub.RollBack(old)
+		w.hub.Recover()
+		w.Heal()
+		w.Mine(20)
+		return w.exported(w.payer.Far)
+	}
+	first, second := restore(), restore()
+	require.Equal(t, first[ledger.Deposit], second[ledger.Deposit])
+	require.Equal(t, first[ledger.Sweep], second[ledger.Sweep])
+}

@@ -43,6 +43,8 @@ type WalletTx struct {
 	Order *uint64 `cbor:"13,keyasint,omitempty"`
 	// Relay is for a listing of one that is not mined.
 	Relay Relay `cbor:"14,keyasint,omitzero"`
+	// Swept says that it takes a script's output to a change address, as only the sweep of a channel does. It came with format 8.
+	Swept bool `cbor:"15,keyasint,omitzero"`
 }
 
 // Paid is an amount that went to a script.

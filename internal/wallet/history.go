@@ -13,6 +13,7 @@ import (
 
 	"harborlane.example/spliced/internal/chain"
 	"harborlane.example/spliced/internal/codec"
+	"harborlane.example/spliced/internal/format"
 	"harborlane.example/spliced/internal/groups/feed"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/op"
@@ -80,7 +81,7 @@ func (w *Wallet) rowsAbove(height int32) (rows []*op.WalletTx) {
 // describe is given the wallet's outputs that no block has yet, and adds the transaction's to them.
 func (w *Wallet) describe(id chainhash.Hash, tx *wire.MsgTx, unmined map[wire.OutPoint]ln.Sat) *op.WalletTx {
 	row := &op.WalletTx{TxID: id}
-	own := true
+	own, fromScript := true, false
 	for _, in := range tx.TxIn {
 		if c := w.coins[in.PreviousOutPoint]; c != nil {
 			row.Spent += c.Amount
@@ -88,6 +89,7 @@ func (w *Wallet) describe(id chainhash.Hash, tx *wire.MsgTx, unmined map[wire.Ou
 			row.Spent += amount
 		} else if own {
 			own, row.Parent = false, in.PreviousOutPoint.Hash
+			fromScript = len(in.Witness) > 1 && len(in.Witness[len(in.Witness)-1]) > len(ln.NodeID{})
 		}
 	}
 	fee, places := row.Spent, map[*address]int{}
@@ -113,6 +115,7 @@ func (w *Wallet) describe(id chainhash.Hash, tx *wire.MsgTx, unmined map[wire.Ou
 	if own {
 		row.Fee = fee
 	}
+	row.Swept = fromScript && row.Change && format.Active() >= 8
 	return row
 }
 

@@ -3,6 +3,7 @@ package sim
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/btcsuite/btcd/wire/v2"
@@ -238,14 +239,30 @@ func (w *world) useAgain() {
 
 // refillHub does what the operator must if the storm's openings have taken every coin: a settlement needs one.
 func (w *world) refillHub() {
-	const leastCoin, deposit ln.Sat = 10_000, 2_000_000
+	const leastCoin ln.Sat = 10_000
 	if w.hub.wallet().Spendable > leastCoin {
 		return
 	}
 	w.count("hubs refilled")
-	_, err := w.chain.Fund(wire.NewTxOut(int64(deposit), ask[op.Address](w.hub, group.Control, &op.NewAddress{}).Script))
-	w.must(err)
-	w.hub.deposited += deposit
+	w.hub.deposit(2_000_000)
+}
+
+func (n *node) deposit(amount ln.Sat) {
+	_, err := n.chain.Fund(wire.NewTxOut(int64(amount), ask[op.Address](n, group.Control, &op.NewAddress{}).Script))
+	n.must(err)
+	n.deposited += amount
+}
+
+// heedAlarm does what the manual asks of a restored phone's user: the HTLCs of a commitment that it has forgotten need a coin.
+// It waits until every delayed output could have given the phone one.
+func (e *end) heedAlarm(alarm string) {
+	const longestDelay = 2016
+	n := e.node
+	if _, tx := e.current(); tx != nil && n.amnesiac && n.deposited == 0 && strings.Contains(alarm, "too few confirmed coins") &&
+		e.ownerOf(tx) == e && e.heightOf(tx) != 0 && e.chain.Tip().Height > e.heightOf(tx)+3*longestDelay {
+		e.count("restored phones given a coin")
+		n.deposit(20_000)
+	}
 }
 
 // putMembersAway suspends some of the phones that have asked for a splice, with their sockets open or
@@ -321,6 +338,7 @@ func (w *world) unclosed() (why string) {
 				continue
 			}
 			why = fmt.Sprintf("%v is %s: %s %s", e, v.Status, v.CloseReason, v.Alarm)
+			e.heedAlarm(v.Alarm)
 			force := !c.sound() || e.other().node.gone || e.stuck() || c.forcing
 			// A node that was only moved may be holding its commitment back until the operator accepts the risk.
 			withheld := e.node.moved() && !e.ordered
