@@ -84,6 +84,28 @@ func TestARestoredHubRepaysAPushToAChannelThatItsBackupLacks(t *testing.T) {
 	}
 }
 
+func TestARestoredHubRepaysAPushToALostChannelInWhichItHadNoBalance(t *testing.T) {
+	a := newArrival(t, rig.Options{}, rig.Options{})
+	backup, phone := a.hub.Backup(), a.Node("opener", rig.Options{})
+	a.Fund([]*rig.Node{phone}, rig.Coin)
+	a.phone = a.Open(phone, 200_000, 0, a.hub)[0]
+	a.pay = a.invoice(phone, largeAmount)
+	before := a.delivered()
+	a.collect()
+	show := a.keepShowing(func(*lnwire.DebtNote) {})
+	for range 2 {
+		a.restoreHub(backup)
+		require.Equal(t, op.InvoicePaid, a.status())
+		a.hub.Crash()
+		show()
+		require.Equal(t, pushed, a.delivered()-before)
+		a.export(a.hub)
+		a.Mine(2100)
+		show()
+	}
+	require.Equal(t, pushed, a.delivered()-before)
+}
+
 func TestARestoredHubRepaysAPushThatFollowedALostSplice(t *testing.T) {
 	a := newArrival(t, rig.Options{}, rig.Options{})
 	backup := a.hub.Backup()

@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"slices"
 
+	"harborlane.example/spliced/internal/format"
 	"harborlane.example/spliced/internal/groups/keyspace"
 	"harborlane.example/spliced/internal/op"
 )
@@ -25,10 +26,30 @@ func (sw *Switch) bind(b *op.BindKey) *op.Error {
 	stored := sw.env.Get(bindingKey(b.Key))
 	if vacantFor(b, stored) {
 		sw.env.Put(bindingKey(b.Key), slices.Concat(b.Digest[:], b.Salt))
-	} else if digest := [sha256.Size]byte(stored); digest != b.Digest && digest != b.Former {
+	} else if digest := [sha256.Size]byte(stored); digest == doubtedKey {
+		return errDoubtedKey
+	} else if digest != b.Digest && digest != b.Former {
 		return keyReused()
 	}
 	return nil
+}
+
+// doubtedKey is the digest of no request.
+var doubtedKey = sha256.Sum256([]byte("a key that a lost state may have used"))
+
+var errDoubtedKey = op.Errorf(op.OutcomeUnknown,
+	"this key came while the node ran on a stale backup, before `spliced recover`, so the lost records may have its payment; give a new payment a new key")
+
+// DoubtKey is shown each request while the shard is halted. Only its key tells the retry of a keysend or of a payment to an
+// address from a new one. So a key that has been answered as unknown stays so after the recovery.
+func (sw *Switch) DoubtKey(request any) {
+	keyed, forAddress := request.(*op.Keyed)
+	if forAddress {
+		request = keyed.Request
+	}
+	if b, ok := request.(*op.BindKey); ok && (forAddress || len(b.Salt) == op.TaggedSaltSize) && format.Active() >= 8 && !sw.Begun(b) {
+		sw.env.Put(bindingKey(b.Key), doubtedKey[:])
+	}
 }
 
 // vacantFor reports whether a key is new, or has only been kept for this request.

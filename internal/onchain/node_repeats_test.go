@@ -121,6 +121,23 @@ func retryOpening(t *testing.T, capacity ln.Sat) {
 	require.IsType(t, &op.Opened{}, open(request("another", 0)))
 }
 
+func TestAPaymentToAnAddressThatIsRetriedAcrossARecoveryGetsNoSecondInvoice(t *testing.T) {
+	t.Parallel()
+	w := newPhoneTown(t)
+	old := w.payer.Backup()
+	bind := func(key string, salt byte) any {
+		return w.payer.Groups[group.Shard(0)].Ask(&op.Keyed{Request: &op.BindKey{Key: key, Digest: [32]byte{1}, Salt: []byte{salt}}})
+	}
+	require.IsType(t, &op.Bound{}, bind("once", 1))
+	w.payer.RollBack(old)
+	require.IsType(t, &op.Error{}, bind("once", 2))
+	w.payer.Recover()
+	refused, ok := bind("once", 3).(*op.Refused)
+	require.True(t, ok)
+	require.Equal(t, op.OutcomeUnknown, refused.Error.Code)
+	require.IsType(t, &op.Bound{}, bind("another", 4))
+}
+
 // The address's server gives a new invoice at each call, and the key's binding, which had the first, is lost.
 func TestOpenBugAPaymentToAnAddressThatIsRetriedAfterARecoveryIsMadeAgain(t *testing.T) {
 	t.Parallel()

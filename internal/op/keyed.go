@@ -90,3 +90,6 @@ func init() {
 		284: &Bound{},
 	})
 }
+
+// TaggedSaltSize is that of a keysend's Salt which begins with an ln.KeysendTag. It is less than that of a payment hash, which other bindings have in its place.
+const TaggedSaltSize = 31

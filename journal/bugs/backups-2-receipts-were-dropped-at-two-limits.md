@@ -16,4 +16,6 @@
 
 **The rest of backups-8.** A payee forgot its receipts 100 blocks after a close or a splice, while a payer's HTLC lasts for about 330. It now keeps them for 504, and a closed channel stays on its record for as long. A hub that caught up over an agreed close also archived the channel before it could ask, and now keeps it. See `TestAPayeeKeepsItsReceiptsWhileAPayersHTLCCanBeCollected`. That costs the payee 75 bytes for each payment for 3 more days.
 
-**Left open.** A payee of 0.4.0 sends only 1,200 receipts, and forgets them after 100 blocks. Those of this release [now outlast any HTLC](receipt-1-holes-in-the-receipts.md#receipts).
+**No fix is possible for a payee of 0.4.0** (`TestOpenBugAPayeeThatForgetsItsReceiptsEarlyCostsARestoredHubAForward`). It sends only 1,200 receipts, and forgets them after 100 blocks.
+The forward was settled off chain while its payer was away, so only the lost state and that payee ever had the preimage. The hub cannot collect without it, and no message of 0.4.0 asks for more.
+The receipts of this release [now outlast any HTLC](receipt-1-holes-in-the-receipts.md#receipts).

@@ -19,7 +19,7 @@ The debt was also booked as an `arrival`, though the `close` row of the payer's 
 
 **Tests.** `TestARestoredHubRepaysAPushThatIsYoungerThanItsBackup`, which was the open bug's, `TestARestoredHubRepaysAPushThatFollowedALostSplice`, `TestANoteGetsNothingThatHasBeenPaid` and `TestAnAlteredNoteGetsNothing`.
 
-## Two more cases
+## Three more cases
 
 **A lost state that sold channels.** Any large lost funding used to count as a possible repayment, so a hub that sells channels would almost never have paid. Repayments have since been marked for stale-3, and the mark now decides.
 `TestARestoredHubRepaysAPushThoughItsLostStateHasSoldOtherChannels`.
@@ -27,9 +27,10 @@ The debt was also booked as an `arrival`, though the `close` row of the payer's 
 **A channel that the backup lacks.** Its stand-in now takes the note, which the phone repeats at each block because the stand-in comes only after the close. The wallet's record keeps a note from counting twice.
 A stand-in's commitment can be forged on any output, so the note had to name the funding's output and not only its txid. `TestARestoredHubRepaysAPushToAChannelThatItsBackupLacks`.
 
-## Given up
+**Such a channel in which the hub had no balance.** Its close got no stand-in, so the note was ignored. We wrote code to make one for a note with a good seal, and then found that the test passed without it.
+Since [receipt-1](receipt-1-holes-in-the-receipts.md), such a close gets a stand-in because the phone's balance might be an HTLC. So only the test was kept: `TestARestoredHubRepaysAPushToALostChannelInWhichItHadNoBalance`.
+
+## What cannot be fixed
 
 A phone that went offline before the result has no note: `TestOpenBugARestoredHubForgetsAPushWhoseNoteNeverReachedThePhone`. No fix is possible. The phone and the backup then hold the same bytes as after an offer that was dropped,
 so a hub that paid in the one case would pay in the other, and a stranger can collect dropped offers for nothing. To wait for the phone's acknowledgement before settling with the payer only moves the doubt to that message.
-
-A lost channel whose close pays the hub nothing has no stand-in, and its note is ignored.

@@ -9,5 +9,7 @@ They now go beside the [points in our backup with that peer](foreign-1-a-restore
 
 **No fix is possible** for a peer that stays away or keeps no backup. The channel's salt and the peer's keys are then nowhere that we can reach.
 
-**Still open, and not tried.** The node cannot spend the HTLCs of its own later commitment, which needs the peer's signatures, or take back its own cancelled payment, which needs its hash and expiry.
-The backup with the peer could hold both, but not for a full commitment of each channel, and only with a peer that keeps one. See `TestOpenBugARestoredHubCannotSpendTheHTLCsOfItsOwnCommitmentUnlessThePeerSignsAgain` and `TestOpenBugARestoredNodeLeavesItsOwnCancelledPaymentIfThePeerGivesNoTerms`.
+**Nor is one possible for the other two cases** with such a peer. An HTLC of our own later commitment can be spent only with the peer's signature. That was only in the lost state, it cannot be made without the peer's key,
+and no standard message asks for it once the channel has closed. Our own cancelled payment can be taken back only with its script, which has its hash. The chain shows only a digest of that script, and no standard message repeats an HTLC that has been signed for.
+
+A peer that keeps our backup could hold some of both, and that was not built. It would seldom help: a node mostly closes because its peer is away, and a backup holds 64 KB and may be written once a minute. See `TestOpenBugARestoredHubCannotSpendTheHTLCsOfItsOwnCommitmentUnlessThePeerSignsAgain` and `TestOpenBugARestoredNodeLeavesItsOwnCancelledPaymentIfThePeerGivesNoTerms`.

@@ -46,8 +46,17 @@ These were found by the model that tested restores and debts.
 | steward-5 | A deposed leader logged that a sound hub was stale, for a record that was never committed | That line, and every complaint about a peer, follows the commit | `TestAProofIsLoggedOnlyOnceItIsCommitted` |
 | steward-4 | A lost withdrawal to a P2WSH address keeps the balance `incomplete` | We first saw none, since the output has the same bytes as a funding. But the inputs need not: they now have a sequence of their own. An unmarked one of 0.4.0 may really be a funding, so `incomplete` is the true answer there | `TestALostWithdrawalToAScriptIsTakenForNoChannel` |
 
+## A retry that spans the recovery
+
+A client that kept retrying was told `outcome_unknown` while the node was halted, and was then paid a second time. The halted shard now binds such a key to no request (`Switch.DoubtKey`), so that answer stays.
+It covers keysends to any payee and payments to a Lightning address. See `TestAKeysendThatIsRetriedAcrossARecoveryIsNeverSent` and `TestAPaymentToAnAddressThatIsRetriedAcrossARecoveryGetsNoSecondInvoice`.
+It costs a payment that was first asked for during the halt a new key, and needs format 8.
+
 ## What remains
 
-A Lightning address's server gives a new invoice at each call, and LNURL has no field by which it would know a repeat. Nothing outside the lost state ties the key to the first invoice
-(`TestOpenBugAPaymentToAnAddressThatIsRetriedAfterARecoveryIsMadeAgain`). A keysend is paid again if its payee is another implementation or an earlier release. So it may be at a hub, where the tag and the hash can belong to different shards.
-An opening with no push is made again, and costs its fee. The wallet does not see a younger channel that the peer funded, or follow one through a splice.
+**No fix is possible for a key that first returns after `recover`**, unless somebody else has kept it (`TestOpenBugAPaymentToAnAddressThatIsRetriedAfterARecoveryIsMadeAgain`). The disk and the request have the same bytes whether the lost state paid under that key or never saw it,
+and one must be refused while the other must be paid. A Lightning address's server gives a new invoice at each call, and LNURL has no field by which it would know a repeat. Another implementation or an earlier release keeps no keysend's tag.
+
+Two narrower cures were not built. A spliced hub could keep the tags of its phones' payments to addresses. And a hub that is itself a keysend's payee could ask the tag's shard, which is often not the hash's.
+
+An opening with no push is made again, and costs its fee. The restore has closed the first channel, so its caller still ends with one. The wallet does not see a younger channel that the peer funded, or follow one through a splice.

@@ -377,6 +377,22 @@ func TestAKeysendThatIsRetriedAfterARecoveryIsNotPaidAgain(t *testing.T) {
 	require.NoError(t, paid(send("l")))
 }
 
+func TestAKeysendThatIsRetriedAcrossARecoveryIsNeverSent(t *testing.T) {
+	s := newStage(t)
+	send := func(key string) error {
+		return paid(s.machine().Keysend(t.Context(), &Keysend{Key: key, Payee: s.phone.ID, Amount: 1000}))
+	}
+	s.Fund([]*rig.Node{s.hub}, rig.Coin)
+	s.hub.RollBack(s.hub.Backup())
+	require.True(t, hasCode(send("k"), op.OutcomeUnknown))
+	s.hub.Recover()
+	s.Heal()
+	s.Mine(6)
+	s.Open(s.hub, rig.Capacity, 0, s.phone.Node)
+	require.True(t, hasCode(send("k"), op.OutcomeUnknown))
+	require.NoError(t, send("l"))
+}
+
 func TestAKeysendOfFormat5IsNotPaidAgain(t *testing.T) {
 	onStage(t, func(s *stage) {
 		m, preimage := s.machine(), ln.Preimage(s.hub.Ring.Secret("keysend preimage", []byte("k")))

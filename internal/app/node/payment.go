@@ -97,7 +97,7 @@ func (n *Node) Keysend(ctx context.Context, r *Keysend) (*op.Payment, error) {
 	rand.Read(b.Salt)
 	if r.Key != "" && format.Active() >= 8 {
 		tag := ln.NewKeysendTag(n.ring.Secret("keysend tag", b.Digest[:]), r.Payee)
-		b.Salt = append(tag[:], b.Salt...)[:taggedSaltSize]
+		b.Salt = append(tag[:], b.Salt...)[:op.TaggedSaltSize]
 	}
 	bound, err := n.storeBinding(ctx, b)
 	if err != nil {
@@ -108,8 +108,7 @@ func (n *Node) Keysend(ctx context.Context, r *Keysend) (*op.Payment, error) {
 	return callKeyed[op.Payment](ctx, n, arrived, n.shardOf(pay.Hash[:]), pay, nil)
 }
 
-// A salt of taggedSaltSize begins with an ln.KeysendTag. It is shorter than a payment hash, which other bindings have in its place.
-const saltSize, taggedSaltSize = 16, 31
+const saltSize = 16
 
 // keysendPreimage is the same on every machine and after any crash, so a repeated keysend is a repeated hash, which
 // is never paid twice. The seed keeps it from anyone who guesses the key. The salt is stored with the key, so a node
@@ -119,7 +118,7 @@ func (n *Node) keysendPreimage(key string, salt []byte) ln.Preimage {
 		return n.ring.Secret("keysend preimage", []byte(key))
 	}
 	preimage := n.ring.Secret("salted keysend preimage", slices.Concat(salt, []byte(key)))
-	if len(salt) == taggedSaltSize {
+	if len(salt) == op.TaggedSaltSize {
 		copy(preimage[:], salt[:len(ln.KeysendTag{})])
 	}
 	return preimage

@@ -14,8 +14,12 @@ func (s *shard) call(call *group.Call) {
 		call.Reply(wrong)
 		return
 	}
-	if err := s.trust.Check(call.Request, s.begun); err != nil {
-		call.Reply(err)
+	halt := s.trust.Check(call.Request, s.begun)
+	if s.trust.Halted {
+		s.htlcSwitch.DoubtKey(call.Request)
+	}
+	if halt != nil {
+		call.Reply(halt)
 		return
 	}
 	if s.mayHaveSpliced(call.Request) {
