@@ -19,3 +19,8 @@ The node asks for that only if its limit allows no more. A peer of 0.4.0 refuses
 The bug's test showed it all the same, and at the least rate there is no room to leave.
 
 **Not built.** Two spliced ends could agree to drop a candidate whose coin has been spent back. That needs a new message, and still pays for a transaction.
+
+## No fix is possible for the rest
+
+A peer that keeps to BOLT 2 drops the candidate only when the funding is spent, and takes a replacement only at 25/24 of the feerate and no less in all. An end with no balance must bring a coin and take change, so that weighs what the original did.
+It therefore costs more than a limit that was the original's fee. The only other spend is a force-close. The one way to leave room beforehand was tried, above. A rise in fees past the limit is [seams-1](seams-1-cancelled-splice-out-stays.md).

@@ -17,3 +17,19 @@ which comes from a salt that was on the two disks and in the two backups. Nothin
 
 A second model tried to refute that in three ways. The commitment's witness shows both funding keys, but they are hashes of the salts too. Salts that a seed could count through would serve only new channels, and would repeat keys after a restore.
 A backup in an output of the close's child needs a coin, which a phone may lack, and most closes have no child.
+
+## An attempt: the note on the chain
+
+With both disks gone, only the chain can keep the peer's basepoint, so that is the one cure for channels that exist and for any peer. We built it, with no coin: each force-close also spent its own anchor to a data output that held an encrypted note.
+The restored node's search read it. The whole note of 136 bytes did not relay, so it was cut to 77, and the anchor's 330 sat then paid 1.95 sat/vB.
+
+| After both ends were restored | Phone with a Bitcoin node | Light phone |
+| --- | --- | --- |
+| Market of 1 sat/vB | **Found its balance** | Lost: no server lists a data output |
+| 2 or 5 sat/vB | Not found until fees fell, as the note was unmined | Lost |
+| 40 sat/vB | Lost: the commitment's own child replaced the note | Lost |
+
+It also failed `TestWithNoCoinTheAnchorPaysForTheLargestClaim`, since a phone with no coin needs that anchor for a payment's claim. And it marks every spliced close for all to see.
+A note that a coin pays for would be mined, but adds a transaction at the market's rate to every force-close, and still misses a phone with no coin. So it was not kept.
+
+Keys that follow from the seed were not built. The secrets of a channel's commitments must never repeat, so they need a nonce, and the only one that a close shows is the funding key, which each splice changes.

@@ -16,7 +16,7 @@ If the peer had joined, we owed its share of the fee too, though it brings that 
 In a market over the old limit, the user's next standard splice waited behind the cheap replacement and failed after a day, though its own limit paid the market. It now takes the replacement's place, for the fee of a splice of its own,
 and so frees the money (`overtakeClearing`, `TestTheNextSpliceTakesThePlaceOfAReplacementThatPaysUnderTheMarket`). That is the only further budget that a user has agreed to.
 
-## Given up
+## No fix is possible for the rest
 
 In a market over what the limit pays for, the replacement waits in the mempool, and the money with it (`TestOpenBugACancelledSpliceOutHoldsItsMoneyInAMarketOverItsLimit`, and the script's `rise`). It ends when fees fall, or by `BumpSplice`.
 The peer has signed, so it must keep a commitment on the cancelled splice until the funding is spent, and that commitment cannot pay out money that the splice removes. To get the spend mined we would have to break the user's fee limit.

@@ -24,7 +24,7 @@ transactions that no answer had mentioned.
 
 **Cost.** A withdrawal pays for one small transaction, and for a replacement if the peer returns. A peer that returns within those three blocks finds the channel paused until they are mined.
 
-## Given up
+## No fix is possible for the rest
 
 A half-signed splice-out with an earlier release or another implementation still waits for the peer, with the alarm (`TestOpenBugAHalfSignedSpliceOutWaitsForItsPeer`). The peer signs first, and we cannot know whether it has.
 If so, BOLT 2 has it keep the splice until an input is spent, and 5e3de31 takes no replacement and no close before it has our signatures. The only input is the funding. So after reporting a failure we could only sign,
