@@ -45,6 +45,11 @@ func TestOpenBugCLNStopsTheChannelByPayingMoreThanItsSpliceOutLeaves(t *testing.
 	openbugs.Expect(t, "links-5", !refused(), "a payment that is too large only fails")
 }
 
+func TestOpenBugCLNLosesAPaymentThatItIsGivenDuringASplice(t *testing.T) {
+	s := newScene(t, coreLightning(t))
+	openbugs.Expect(t, "unlisted-41", s.payDuringAndAfterSplice(s.open(byHub, 1_000_000, 400_000)), "a payment that is made during a splice is sent after it")
+}
+
 func TestOpenBugCLNFailsTheChannelIfAReorgSwapsCandidates(t *testing.T) {
 	s := newScene(t, coreLightning(t))
 	b := s.open(byHub, 1_000_000, 400_000)

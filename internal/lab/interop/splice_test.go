@@ -5,7 +5,6 @@ import (
 	"slices"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/btcsuite/btcd/wire/v2"
 	"github.com/stretchr/testify/require"
@@ -147,20 +146,9 @@ func TestCLNPaysDuringItsPause(t *testing.T) {
 	s := newScene(t, coreLightning(t))
 	b := s.open(byHub, 1_000_000, 400_000)
 	s.payAround()
-	during, after := invoiceOf(s.phone, unit), invoiceOf(s.phone, unit)
-	pay := func(inv *pb.Invoice) { background(func() error { return s.them.pay(inv.Text) }) }
-	paid := func(inv *pb.Invoice) bool {
-		return s.invoiceAt(s.phone, inv.PaymentHash).Status == pb.InvoiceStatus_INVOICE_STATUS_PAID
-	}
-	s.cln().whileQuiet = func() {
-		pay(during)
-		time.Sleep(500 * time.Millisecond) // It shows no sign of having queued the payment.
-	}
-	s.peerSplices(b, amounts["out"], firstFee)
-	pay(after)
-	s.Until("the second invoice is paid", func() bool { return paid(after) && s.hub.Channel(b.id).Htlcs == 0 })
+	paidBoth := s.payDuringAndAfterSplice(b)
 	s.paidPhone(b, unit)
-	if paid(during) {
+	if paidBoth {
 		s.paidPhone(b, unit)
 	}
 	require.Equal(t, b.local, s.hub.Channel(b.id).RemoteMsat)
@@ -332,4 +320,25 @@ func TestCLNLeaderDiesMidSplice(t *testing.T) {
 			s.payOverCandidates(b, 0)
 		})
 	}
+}
+
+// payDuringAndAfterSplice has Core Lightning pay the phone in the pause of its own splice, and again after it.
+func (s *scene) payDuringAndAfterSplice(b *book) (paidBoth bool) {
+	during, after := invoiceOf(s.phone, unit), invoiceOf(s.phone, unit)
+	pay := func(inv *pb.Invoice) { background(func() error { return s.them.pay(inv.Text) }) }
+	paid := func(inv *pb.Invoice) bool {
+		return s.invoiceAt(s.phone, inv.PaymentHash).Status == pb.InvoiceStatus_INVOICE_STATUS_PAID
+	}
+	s.cln().whileQuiet = func() {
+		pay(during)
+		s.Until("it has begun the payment", func() bool {
+			var list struct{ Payments []struct{} }
+			s.cln().call(&list, "listsendpays", object{})
+			return len(list.Payments) > 0
+		})
+	}
+	s.peerSplices(b, amounts["out"], firstFee)
+	pay(after)
+	s.Until("the second invoice is paid", func() bool { return paid(after) && s.hub.Channel(b.id).Htlcs == 0 })
+	return paid(during)
 }
