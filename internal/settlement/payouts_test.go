@@ -269,3 +269,12 @@ func TestAPayoutToTheHubIsNotItsMoneyUntilItIsMined(t *testing.T) {
 	s.released(1)
 	require.InDelta(t, int64(before), int64(total()), 2000)
 }
+
+func TestAPayoutSaysThatItWaitsBehindAnotherKindOfRequest(t *testing.T) {
+	h := queued(t, 1)
+	p := h.phones[0]
+	payout := &op.RequestSplice{Key: h.Key(), Channel: p.Alias, Amount: out}
+	h.Must(rig.Ask[op.Splice](p.Node, payout).Reason != "", "it has a reason")
+	rig.Ask[op.Splice](p.Node, &op.CancelSplice{Channel: p.Alias})
+	rig.Equal(h.World, "its reason once it is first", rig.Ask[op.Splice](p.Node, payout).Reason, "")
+}

@@ -131,6 +131,8 @@ func (r *request) describe() op.Splice {
 	v.Status = op.SpliceQueued
 	if r.batched() {
 		v.Reason = r.sp.Request.Reason
+	} else if r.isPayout() && !r.sp.Request.isPayout() {
+		v.Reason = "waiting for the channel's earlier splice"
 	}
 	if r.sp.splice.holds(r.ID) {
 		v.Status = op.SpliceNegotiating
