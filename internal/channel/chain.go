@@ -33,7 +33,7 @@ func (c *Channel) Block(b *chain.Block) (touched bool) {
 	}
 	switch p := c.phase.(type) {
 	case open:
-		return p.block(c, b)
+		return p.block(c, b) || !c.turn.IsZero()
 	case *resolver:
 		p.closer.Connect(b)
 		p.noteLostClose(b)
@@ -50,7 +50,9 @@ func (c *Channel) checkExpiries() {
 	c.expireDoubted()
 	for _, h := range c.commits.HTLCs() {
 		if c.watch.Due(h) {
-			c.fail(c.watch.CloseReason(h))
+			if c.takeTurn(len(c.commits.HTLCs())) {
+				c.fail(c.watch.CloseReason(h))
+			}
 			return
 		}
 		c.Backing.seekCoin(c, h)

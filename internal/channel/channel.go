@@ -92,7 +92,9 @@ type Channel struct {
 	heldJudgedAt int32
 	greeting     greeting
 	// wake is what Advance last returned.
-	wake    time.Time
+	wake time.Time
+	// turn is when it may end the HTLCs that a Step had no room for, or zero.
+	turn    time.Time
 	unsaved unsaved
 	// savedSlow is for the slow state and the splice that the store has.
 	savedSlow digests
@@ -135,6 +137,7 @@ func (c *Channel) Online() bool { return c.session != nil && c.session.live }
 // Advance does all that the channel's inputs so far have made possible. It returns the time at
 // which it must be called again even without input, or the zero time.
 func (c *Channel) Advance() (wake time.Time) {
+	c.resumeTurn()
 	c.Splicer.EndOverduePause()
 	retry := c.dispute.advance(c)
 	if c.phase == (confirming{}) {
@@ -161,7 +164,7 @@ func (c *Channel) Advance() (wake time.Time) {
 	if c.session == nil {
 		c.releaseConn()
 	}
-	c.wake = group.Sooner(wake, retry)
+	c.wake = group.Sooner(group.Sooner(wake, retry), c.turn)
 	return c.wake
 }
 

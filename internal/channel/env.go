@@ -45,6 +45,8 @@ type Env struct {
 
 	// Signing is what this Step has signed on heavy channels. The shard empties it.
 	Signing Strain
+	// Ending counts the HTLCs that have asked in this Step to go on chain, or to fail there. The shard empties it.
+	Ending Strain
 	// Matching is for onchain.Config. The shard renews it.
 	Matching onchain.Matching
 

@@ -137,6 +137,7 @@ func (r *resolver) startCloser(saved []byte) {
 	r.closer = onchain.New(onchain.Config{
 		Ring: env.Ring, Curve: env.Curve, Tip: func() int32 { return max(env.Height, env.Tip) }, Past: r.past, Limits: r.c.limits,
 		LostForwards: env.LostForwards, Timeouts: env.Timeouts, Matching: &env.Matching,
+		MayFail: func() bool { return r.c.takeTurn(1) },
 	}, r.frozen, saved)
 }
 

@@ -1,6 +1,10 @@
 package channel
 
-import "harborlane.example/spliced/internal/lnwire"
+import (
+	"time"
+
+	"harborlane.example/spliced/internal/lnwire"
+)
 
 // One short message can set off the work of a whole channel: a signature for each HTLC on each funding, or
 // the storing of all their onions. That work is counted in HTLCs, and a Step takes only so much of it.
@@ -24,6 +28,28 @@ func (s *Strain) Admits(work int) bool {
 		*s += Strain(work)
 	}
 	return true
+}
+
+// turnGap is the time between two Steps' shares of the HTLCs that one block ends.
+const turnGap = 10 * time.Millisecond
+
+// takeTurn reports whether the Step's record has room for the end of some HTLCs. If not, the channel is advanced again when those before it are done.
+func (c *Channel) takeTurn(htlcs int) bool {
+	ahead := time.Duration(c.env.Ending / mostStrain)
+	if c.env.Ending += Strain(htlcs); ahead > 0 {
+		c.turn = c.env.Now.Add(ahead * turnGap)
+	}
+	return ahead == 0
+}
+
+// resumeTurn begins each Advance.
+func (c *Channel) resumeTurn() {
+	if c.turn.IsZero() {
+		return
+	}
+	if c.turn = (time.Time{}); c.isOpen() {
+		c.checkExpiries()
+	}
 }
 
 func (c *Channel) signingWork() int { return len(c.commits.HTLCs()) * (1 + c.Splicer.CandidateCount()) }

@@ -49,6 +49,8 @@ type Config struct {
 	Timeouts func() []Timeout
 	// Matching paces the trying of the LostForwards. It may be nil.
 	Matching *Matching
+	// MayFail, if set, is asked before each Outcome with no preimage. After a refusal the caller must Act again soon.
+	MayFail func() bool
 }
 
 // Closer resolves one channel on the chain. Its methods may wait on Config.Curve.

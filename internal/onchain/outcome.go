@@ -94,11 +94,14 @@ func (c *Closer) htlcOutputs() []*output {
 func (t *turn) reportOffered(index int, o *output) {
 	h, p := &t.snap.HTLCs[index], &t.state.HTLCs[index]
 	outcome := Outcome{ID: h.ID, Origin: h.Origin, Preimage: p.Preimage, Uncertain: p.Preimage == nil && t.state.Behind}
-	switch failed := t.failed(h, o); {
-	case p.Preimage != nil || failed && (!h.Own || !t.trimmed(index, o)):
-		p.Reported = true
-	case p.Undecided || !failed && !t.hopeless(h) && !t.givenUp(h, o):
+	failed := t.failed(h, o)
+	switch decided := p.Preimage != nil || failed && (!h.Own || !t.trimmed(index, o)); {
+	case !decided && (p.Undecided || !failed && !t.hopeless(h) && !t.givenUp(h, o)):
 		return
+	case p.Preimage == nil && t.cfg.MayFail != nil && !t.cfg.MayFail():
+		return
+	case decided:
+		p.Reported = true
 	case h.Own:
 		outcome.Undecided, p.Undecided = true, true
 	default: // waiting on would close the incoming channel too, which costs about as much as the HTLC

@@ -6,29 +6,16 @@ import (
 
 	"harborlane.example/spliced/internal/lab/openbugs"
 	"harborlane.example/spliced/internal/lab/rig"
-	"harborlane.example/spliced/internal/ln"
-	"harborlane.example/spliced/internal/op"
 	"harborlane.example/spliced/internal/risk"
 )
 
-func TestOpenBugABlockClosesAllItsChannelsInOneRecord(t *testing.T) {
+func TestOpenBugARestoreFreezesAllItsChannelsInOneRecord(t *testing.T) {
 	t.Parallel()
-	w, ends := manyChannels(t, 14)
-	ends[0].Far.Out.Hold()
-	fill(ends)
+	w, ends := stuckChannels(t)
+	most := countSnapshots(ends[0])
+	ends[0].Node.RollBack(ends[0].Node.Backup())
 	w.Run()
-	ends[0].Far.Stop()
-	shard, snapshots, most := ends[0].Shard(), map[int]int{}, 0
-	shard.OnWrite = func(_ string, value []byte) {
-		if len(value) > 483*len(ln.Hash{}) {
-			snapshots[shard.Records]++
-			most = max(most, snapshots[shard.Records])
-		}
-	}
-	for ends[0].View().Status == op.ChannelOpen {
-		w.Mine(1)
-	}
-	openbugs.ExpectOver(t, "unlisted-30", most, 9, 14, "a record has the HTLCs of nine channels at most")
+	openbugs.ExpectOver(t, "unlisted-30", *most, 9, 15, "a record has nine rows at most that are as long as a full channel's")
 }
 
 func TestOpenBugTwoStrangersStopEveryPeerThatHasNoClaimWindow(t *testing.T) {

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"harborlane.example/spliced/internal/groups/keyspace"
 	"harborlane.example/spliced/internal/htlc"
 	"harborlane.example/spliced/internal/lab/rig"
 	"harborlane.example/spliced/internal/ln"
@@ -117,6 +118,59 @@ func TestADisconnectionTakesBackABoundedNumberOfOffers(t *testing.T) {
 	w.Run()
 	most := largestRecordOfACut(w, ends[0])
 	w.Must(483 <= most && most < 10*483, "a record has the HTLCs of nine channels at most", most)
+}
+
+// stuckChannels returns 14 full ones whose peer has stopped.
+func stuckChannels(t *testing.T) (*rig.World, []*rig.End) {
+	w, ends := manyChannels(t, 14)
+	ends[0].Far.Out.Hold()
+	fill(ends)
+	w.Run()
+	ends[0].Far.Stop()
+	return w, ends
+}
+
+// countSnapshots keeps the most full channels that one record puts on chain.
+func countSnapshots(e *rig.End) (most *int) {
+	shard, snapshots, most := e.Shard(), map[int]int{}, new(int)
+	shard.OnWrite = func(_ string, value []byte) {
+		if len(value) > 483*len(ln.Hash{}) {
+			snapshots[shard.Records]++
+			*most = max(*most, snapshots[shard.Records])
+		}
+	}
+	return most
+}
+
+func TestTheClosesOfOneBlockTakeTurns(t *testing.T) {
+	t.Parallel()
+	w, ends := stuckChannels(t)
+	most := countSnapshots(ends[0])
+	for ends[0].View().Status == op.ChannelOpen {
+		w.Mine(1)
+	}
+	w.Advance(time.Second)
+	w.Must(0 < *most && *most <= 9, "a record has the HTLCs of nine channels at most", *most)
+	for _, e := range ends {
+		w.Must(e.View().Status != op.ChannelOpen, "no close waits for another block")
+	}
+
+	shard, failures := ends[0].Shard(), map[int]int{}
+	shard.OnWrite = func(key string, _ []byte) {
+		if strings.HasPrefix(key, keyspace.Payments) {
+			failures[shard.Records]++
+		}
+	}
+	for len(failures) == 0 {
+		w.Mine(1)
+	}
+	w.Advance(time.Second)
+	all := 0
+	for _, count := range failures {
+		w.Must(count <= 9*483, "a record fails those of nine at most", count)
+		all += count
+	}
+	w.Must(all == len(ends)*483, "no failure waits for another block", all)
 }
 
 func TestAPeerThatHasUsSignAgainAndAgainWaits(t *testing.T) {

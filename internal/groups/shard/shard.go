@@ -165,7 +165,7 @@ func (s *shard) Step(events []any) (wake time.Time) {
 	s.liveness.steps++
 	s.loadMeter.beginStep()
 	s.warmEvents(events)
-	s.shared.Now = s.env.Now()
+	s.shared.Now, s.shared.Ending = s.env.Now(), 0
 	s.trust.NoteProofs(s.htlcSwitch.Proofs())
 	s.shared.Late = s.lateness.begin(s.shared.Now)
 	s.shared.Crowded = s.Crowded || s.admitter.crowded()
