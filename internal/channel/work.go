@@ -35,9 +35,9 @@ const turnGap = 10 * time.Millisecond
 
 // takeTurn reports whether the Step's record has room for the end of some HTLCs. If not, the channel is advanced again when those before it are done.
 func (c *Channel) takeTurn(htlcs int) bool {
-	ahead := time.Duration(c.env.Ending / mostStrain)
+	ahead := c.env.Ending / mostStrain
 	if c.env.Ending += Strain(htlcs); ahead > 0 {
-		c.turn = c.env.Now.Add(ahead * turnGap)
+		c.turn = c.env.Now.Add(time.Duration(ahead) * turnGap)
 	}
 	return ahead == 0
 }

@@ -13,4 +13,16 @@ Our own unsigned offers cannot wait in that way, since their ids are used again.
 
 **Test.** `TestADisconnectionRewritesNoUnsignedRemoval`, `TestADisconnectionTakesBackABoundedNumberOfOffers`. The comparison of a state with its store now takes unsigned removals back on both sides.
 
-**Still open.** A block closes all its channels in one record (`TestOpenBugABlockClosesAllItsChannelsInOneRecord`), and a restart fails all peers' unsigned offers in one.
+## The closes of one block
+
+**Fixed.** With 14 full channels, the block at which their HTLCs expired made a record of 760 kB. We had taken that for the worst, but a later block failed all their payments in one of 4.7 MB.
+A Step now puts about 4,096 HTLCs on chain, or fails that many there (`Channel.takeTurn`). The other channels are given turns 10 ms apart, so that none is looked at in every Step. A preimage never waits.
+`TestTheClosesOfOneBlockTakeTurns` has both, and replaces the expected failure. The tests of expiries also pass with one HTLC to a Step.
+
+**Cost.** 3,000 full channels take about 4 s to close. A failover in that time leaves the rest until the next block.
+
+## Given up
+
+A restore freezes all its channels in one record, at 54 kB for each full one (`TestOpenBugARestoreFreezesAllItsChannelsInOneRecord`). So does a block of peers' commitments, and a restart fails all unsigned offers in one.
+We gave the freezes of a restore turns too. A channel is then open on a revoked state until its turn, and `TestARestoredHubDisownsAChannelWhosePeerHasOneSignatureMore` failed, since its peer spoke first.
+The other two must likewise come before any other input. A long record costs only time now that [any size is committed](flakes-4-an-election-discards-a-long-record.md), and 2 GiB would take 40,000 full channels on one shard.

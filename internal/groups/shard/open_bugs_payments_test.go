@@ -13,7 +13,7 @@ func TestOpenBugARestoreFreezesAllItsChannelsInOneRecord(t *testing.T) {
 	t.Parallel()
 	w, ends := stuckChannels(t)
 	most := countSnapshots(ends[0])
-	ends[0].Node.RollBack(ends[0].Node.Backup())
+	ends[0].RollBack(ends[0].Backup())
 	w.Run()
 	openbugs.ExpectOver(t, "unlisted-30", *most, 9, 15, "a record has nine rows at most that are as long as a full channel's")
 }
