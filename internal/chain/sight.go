@@ -61,6 +61,8 @@ type Caveats struct {
 	OldTip bool
 	// Unquoted says that a server has yet to give its fee estimate, and Unseconded that at most one of several has any.
 	Unquoted, Unseconded bool
+	// Unsearched says that one has yet to search the chain, so that a transaction may be mined unseen.
+	Unsearched bool
 }
 
 // UnsecondedRate, 50 sat/vB, is the most that is believed on the word of one among several servers.

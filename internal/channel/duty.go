@@ -24,8 +24,8 @@ func (c *Channel) Duty() string {
 		return "a close is waiting for the wallet"
 	case c.Closing.Forced && c.awaitsClose() && !r.closer.Published() && !c.Guard.MayPublish() && c.env.Now.Sub(c.env.Grace.Began()) <= confirmTime:
 		return "a force-close is waiting for the peer to confirm our commitment"
-	case r.unquoted:
-		return "a force-close is waiting for a server's fee estimate"
+	case r.unquoted || r.closer.AwaitsServer():
+		return "a force-close is waiting for a chain server"
 	case r.searching:
 		return "a commitment is being searched for HTLCs"
 	case r.peeking:

@@ -72,6 +72,8 @@ type Closer struct {
 	// askedOnWord is the rate of the last Needs that rested on a lone estimate. asksAgain says that their answers are out of date.
 	askedOnWord ln.FeeRate
 	asksAgain   bool
+	// awaitsServer is for AwaitsServer.
+	awaitsServer bool
 	// penalizedAt has a height at which each penalty on an HTLC had been offered.
 	penalizedAt map[wire.OutPoint]int32
 	// Since the last block: watching says that we want to know who spends the fundings in the mempool, and parked

@@ -170,6 +170,9 @@ func (t *turn) pay(tx *wire.MsgTx, q quote, f funds) *bolt3.Hasher {
 	if len(coins) == 0 || total-q.headroom(len(coins)) < t.matchPrepaid(q, len(coins)) && t.state.Bids[q.id].Claims == 0 {
 		return nil
 	}
+	if t.holdsBack(q, f) {
+		return nil
+	}
 	q.credit, q.ceiling = q.creditWithin(f), t.ceiling(q, f)
 	next := t.nextBid(q, q.weightWith(len(coins)), t.mayBid(q, f))
 	if next.Fee == 0 || q.parentPays(t.raise(q, next.Weight)) {

@@ -133,6 +133,7 @@ func (c *Closer) BidAgain(v View) bool {
 	switch {
 	case v.FeeRate >= withMargin(c.pricedAt) || v.doubted() > withMargin(c.dearestAt):
 		c.offerAgain()
+	case c.awaitsServer && !v.unheard():
 	case cmp.Or(c.askedOnWord, v.FeeRate) == v.FeeRate:
 		return false
 	}
@@ -146,6 +147,7 @@ func (c *Closer) offerAgain() {
 }
 
 func (c *Closer) notePrices(v View) {
+	c.awaitsServer = false
 	if c.asksAgain && c.state.Asking == 0 {
 		c.asksAgain, c.state.RefusedAt = false, 0
 	}

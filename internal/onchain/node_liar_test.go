@@ -187,6 +187,7 @@ var lies = []func(r *rand.Rand, market ln.FeeRate) ln.FeeRate{
 	func(*rand.Rand, ln.FeeRate) ln.FeeRate { return 0 },
 	func(*rand.Rand, ln.FeeRate) ln.FeeRate { return ln.MinFeeRate },
 	func(_ *rand.Rand, market ln.FeeRate) ln.FeeRate { return market * 9 / 10 },
+	func(_ *rand.Rand, market ln.FeeRate) ln.FeeRate { return market / 2 },
 	func(*rand.Rand, ln.FeeRate) ln.FeeRate { return ln.SatPerVByte(5000) },
 	func(_ *rand.Rand, market ln.FeeRate) ln.FeeRate { return 3 * market },
 	func(r *rand.Rand, _ ln.FeeRate) ln.FeeRate {
@@ -195,7 +196,7 @@ var lies = []func(r *rand.Rand, market ln.FeeRate) ln.FeeRate{
 }
 
 // modestLies is how many of those are never over the market.
-const modestLies = 4
+const modestLies = 5
 
 // The lie and the spike each begin at any stage of the closes. Only a spike in which the coins could not pay for the claims must come
 // before the first commitment, since it would lose a payment beside honest servers too (window-3).
@@ -323,6 +324,24 @@ func TestAChildLeavesTheCoinThatItsClaimNeeds(t *testing.T) {
 	w.hurry(w.prizes[0])
 	w.Mine(1)
 	w.outlastSpike(100, 1)
+}
+
+func TestACloseThatWaitsGivesItsCoinsToAnothersClaim(t *testing.T) {
+	t.Parallel()
+	for hurried := range 2 {
+		w := newSiege(t, []ln.Sat{52_000, 52_000}, 0, vanishes, vanishes)
+		w.publishInCalm(siegeCalm)
+		w.lie = w.Chain.FeeRate
+		w.Chain.SetFeeRate(ln.SatPerVByte(100))
+		for run := range 3 {
+			w.runBriefly(false, func() {})
+			if run == 0 {
+				w.hurry(w.prizes[hurried])
+			}
+			w.sleep(runGap)
+		}
+		require.True(t, w.won(w.prizes[hurried]))
+	}
 }
 
 func TestALateDepositIsUsedWhileAServerIsOff(t *testing.T) {

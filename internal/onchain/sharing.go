@@ -58,36 +58,48 @@ func (t *turn) keptBack(q quote, coins int) ln.Sat {
 	return rate.Fee(q.follows + t.Sharers.Weight)
 }
 
-// ceiling is the highest rate that a transaction bids for the sake of those that follow, or zero if there is none.
-func (t *turn) ceiling(q quote, f funds) ln.FeeRate {
+// sharedRate is the highest that the coins can pay for a transaction and for all that follow it.
+func (t *turn) sharedRate(q quote, f funds) ln.FeeRate {
 	reach := func(more ln.Weight, coins ln.Sat) ln.FeeRate {
-		return max(ln.MinFeeRate, q.tx(q.weightWith(len(f.coins))+more).Reaches(f.available+coins-q.arrears))
+		return q.tx(q.weightWith(len(f.coins)) + more).Reaches(max(0, f.available+coins-q.arrears))
 	}
 	leaving := func(claims ln.Weight) ln.FeeRate {
 		return min(reach(claims, 0), reach(claims+t.Sharers.Weight, t.Sharers.Coins))
 	}
-	shared, last := leaving(q.follows), t.state.Bids[q.id]
+	return max(ln.MinFeeRate, leaving(q.follows), min(q.followsPrepaid, leaving(0)))
+}
+
+// unheard reports whether a server may yet show a dearer market, or that the commitment is mined.
+func (v View) unheard() bool { return v.Caveats.Unquoted || v.Caveats.Unsearched }
+
+// AwaitsServer reports whether the last Act has held a child back until every server is heard.
+func (c *Closer) AwaitsServer() bool { return c.awaitsServer }
+
+// holdsBack reports whether a child must not go out. One that stays under the market is worse than none: if the peer has the
+// commitment mined, the child follows by itself, and its fee is gone. An estimate at which no claim could be paid changes nothing.
+func (t *turn) holdsBack(q quote, f funds) bool {
+	if !t.opensWindows(q) {
+		return false
+	}
+	t.awaitsServer = t.unheard()
+	shared := t.sharedRate(q, f)
+	return t.awaitsServer || shared < t.seconded() || shared < t.doubted() && t.doubted().Fee(ClaimsWeight(1)) <= f.available
+}
+
+// ceiling is the highest rate that a transaction bids for the sake of those that follow, or zero if there is none.
+func (t *turn) ceiling(q quote, f funds) ln.FeeRate {
+	shared, last := t.sharedRate(q, f), t.state.Bids[q.id]
 	switch {
+	case t.opensWindows(q) && t.doubted() > 0 && t.seconded() > 0 && !t.passedOver(1): // The lower estimate gets its try first.
+		return t.seconded()
 	case t.opensWindows(q):
-		return t.childsCeiling(max(shared, min(q.followsPrepaid, leaving(0))), f)
+		return shared
 	case t.doubted() == 0 || t.Sharers.Weight == 0 || q.lastRun:
 		return 0
 	case t.missed(last, 1) && last.Rate >= shared: // A block has shown that the coins are too few for all, and they can still save one.
 		return 0
 	}
 	return max(shared, t.seconded())
-}
-
-// childsCeiling takes the rate that the coins can pay for everything. A child that stays under the market is worse than none:
-// if the peer has the commitment mined, the child follows by itself, and its fee is gone.
-func (t *turn) childsCeiling(shared ln.FeeRate, f funds) ln.FeeRate {
-	switch {
-	case shared < t.seconded(), shared < t.doubted() && t.doubted().Fee(ClaimsWeight(1)) <= f.available:
-		return ln.MinFeeRate
-	case t.doubted() > 0 && t.seconded() > 0 && !t.passedOver(1): // The lower estimate gets its try first.
-		return t.seconded()
-	}
-	return shared
 }
 
 // shown is the market's rate for a batch that may have to leave claims out. It follows a doubted estimate only step by step, as blocks

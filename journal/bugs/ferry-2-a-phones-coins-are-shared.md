@@ -25,7 +25,7 @@ The directed tests are `TestACoinThatPaysForTheClaimsIsThereForThem`, `TestAChil
 **Wrong first.**
 
 - The child was first only capped at its share. When the hub then had the commitment mined, the child followed by itself, and the claim was lost all the same. So it is not sent at all.
-- The close that waited then held the only coin, while the other hub had its commitment mined and took that payment. A child now yields to a claim whose time is running.
+- That wait had [three holes](cooper-1-a-waiting-close-holds-the-coins.md).
 - Dropping small coins from a shrunken batch left too little to replace the larger one.
 - A liar that answered first raised the rate of a batch that had no more money. That hid that blocks had passed over it. An unchanged transaction now keeps its bid.
 

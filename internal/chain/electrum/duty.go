@@ -130,7 +130,7 @@ func (c *Client) unheard(now time.Time) string {
 		case !c.expects(one, now):
 		case c.unsent(one) != nil:
 			return fmt.Sprintf("the Electrum server %s has yet to answer for a transaction", one.Addr)
-		case !c.searched(one) || one.findings.announced != one.session.announced():
+		case c.owesSearch(one):
 			return fmt.Sprintf("the Electrum server %s has yet to answer for all that the node watches", one.Addr)
 		case one.Independent && !c.trails(one) && c.fault(one) != nil: // The one that finds no gap may be hiding a close.
 			return fmt.Sprintf("the Electrum server %s cannot say whether a channel has been closed: %v", one.Addr, c.fault(one))

@@ -130,3 +130,19 @@ func TestAVerySlowServersEstimateIsKnownToBeMissing(t *testing.T) {
 		require.False(w, w.sight().Caveats.Unquoted || w.sight().Caveats.Unseconded)
 	})
 }
+
+func TestASlowServersSearchIsKnownToBeMissing(t *testing.T) {
+	inWorld(t, func(w *world) {
+		f, _ := w.watchFunding()
+		w.mine(1)
+		w.cfg.Servers[hubs].Independent = true
+		w.delay(independent, "scripthash", 4*time.Second)
+		w.start()
+		defer w.stop()
+		f.read(3500 * time.Millisecond)
+		require.False(w, w.sight().Caveats.Unquoted)
+		require.True(w, w.sight().Caveats.Unsearched)
+		f.read(time.Minute)
+		require.False(w, w.sight().Caveats.Unsearched)
+	})
+}

@@ -35,6 +35,11 @@ func (c *Client) searched(one *server) bool {
 	return true
 }
 
+// owesSearch reports whether a server has yet to search for every reader, up to the tip that it has told of.
+func (c *Client) owesSearch(one *server) bool {
+	return !c.searched(one) || one.findings.announced != one.session.announced()
+}
+
 // noticeSuspension comes before anything is concluded from the servers' findings.
 func (c *Client) noticeSuspension(now time.Time) {
 	c.lookout.Beat(now)
@@ -69,6 +74,9 @@ func (c *Client) tellLookout(now time.Time) {
 	})
 	ahead := c.judgeClock(now)
 	c.caveats.OldTip = c.best != nil && now.Sub(c.best.Time()).Abs() > newTipAge
+	c.caveats.Unsearched = slices.ContainsFunc(c.servers, func(one *server) bool {
+		return one.Independent && !one.excuse.throttled && c.expects(one, now) && c.owesSearch(one)
+	})
 	c.lookout.Qualify(c.caveats)
 	if c.sighted = c.sighted && (!c.caveats.Unquoted || now.Sub(c.began) >= quotePatience); !c.sighted {
 		c.lookout.Failed(c.independentFailure())

@@ -1,0 +1,54 @@
+package onchain
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"harborlane.example/spliced/internal/chain"
+	"harborlane.example/spliced/internal/ln"
+)
+
+// phoneWithACoin makes Bob a phone that is owed a windowed payment.
+func phoneWithACoin(t *testing.T, coin ln.Sat) (*world, *node) {
+	w := newWorld(t)
+	w.bob.free, w.bob.maySleep, w.windowed = nil, true, true
+	w.bob.receive(coin)
+	w.mine(1)
+	w.alice.offer(2_000_000, 18).reveal()
+	return w, w.bob
+}
+
+func (n *node) sentAChild() bool { return slices.ContainsFunc(n.sent, n.isAnchorSpend) }
+
+func TestAChildThatMustWaitPaysNothingForAnUnminedSplice(t *testing.T) {
+	for name, coin := range map[string]ln.Sat{"too little": 52_000, "enough": 300_000} {
+		t.Run(name, func(t *testing.T) {
+			w, phone := phoneWithACoin(t, coin)
+			w.chain.SetFeeRate(ln.SatPerVByte(100))
+			w.splice(2_000_000, 0, 1000, 0)
+			require.NoError(t, w.chain.Submit(w.fundings[1].tx))
+			phone.close()
+			require.Equal(t, name == "enough", phone.sentAChild())
+		})
+	}
+}
+
+func TestAChildWaitsUntilEveryServerHasBeenHeard(t *testing.T) {
+	for name, caveats := range map[string]chain.Caveats{"for its estimate": {Unquoted: true}, "for its search": {Unsearched: true}} {
+		t.Run(name, func(t *testing.T) {
+			w, phone := phoneWithACoin(t, 52_000)
+			dear := ln.SatPerVByte(40)
+			w.chain.SetFeeRate(dear)
+			phone.caveats = caveats
+			phone.close()
+			require.False(t, phone.sentAChild())
+			require.True(t, phone.closer.AwaitsServer())
+			phone.caveats = chain.Caveats{}
+			phone.hear(dear, dear)
+			require.True(t, phone.sentAChild())
+			require.False(t, phone.closer.AwaitsServer())
+		})
+	}
+}
