@@ -50,17 +50,20 @@ func (t *turn) spendCredit(s spend) ln.Sat {
 	return t.credit(s.Amount, t.lostAfter(s))
 }
 
-// stakeCredit is for the commitment that an HTLC waits for. A payment to us that only its window protects doubles it each day.
+// stakeCredit is for the commitment that an HTLC waits for.
 func (t *turn) stakeCredit(h *HTLC) ln.Sat {
-	switch amount := h.Amount.Sat(); {
-	case h.lostByDelay():
-		return t.credit(amount, h.upstreamExpiry())
-	case h.Offered:
-		return leastCredit(amount)
-	default:
-		days := max(0, t.Height-cmp.Or(t.state.PublishedAt, t.Height)) / penaltyGap
-		return min(leastCredit(amount)<<min(days, risingRuns), feebump.ClaimBudget(amount))
+	if !h.lostByDelay() {
+		return leastCredit(h.Amount.Sat())
 	}
+	return t.credit(h.Amount.Sat(), h.upstreamExpiry())
+}
+
+// earnedCredit is for a child whose claims have no deadline yet to lift it. It is twice what a run's blocks have passed over.
+func (t *turn) earnedCredit(q quote) ln.Sat {
+	if last := t.state.Bids[q.id]; t.opensWindows(q) && t.missed(last, claimGap) {
+		return 2 * last.Fee
+	}
+	return 0
 }
 
 // doubted is the dearest estimate if that rests on one server's word, and otherwise zero.

@@ -175,7 +175,7 @@ func (t *turn) bump(funding int, d *draft) {
 			return
 		}
 		patient := t.patientFee(q.id.Output, d.balance, q.weightWith(1)+d.weight, t.sighted()) // the balance is in no hurry
-		q.limit, q.credit = q.limit+patient+d.forfeit, q.credit+patient
+		q.limit, q.credit = q.limit+patient+d.forfeit, max(q.credit+patient, t.earnedCredit(q))
 		t.outpriced = t.outpriced || q.pressing && t.FeeRate > q.parent().Rate() && !t.affordable(q)
 		if t.KeepsReserve {
 			q.change = risk.ClaimFee(t.FeeRate)

@@ -106,13 +106,18 @@ func (t *turn) ceiling(q quote, f funds) ln.FeeRate {
 // pass over the batch, since what is left out may get no coin again.
 func (t *turn) shown(q quote) ln.FeeRate {
 	last := t.state.Bids[q.id]
-	switch {
-	case last.Fee == 0:
+	if last.Fee == 0 || t.doubted() == 0 {
 		return t.FeeRate
-	case last.Claims > 0 && !t.missed(last, 1): // With none, they are out as prepaid claims, and lose nothing by being left out.
-		return max(t.FeeRate, min(t.doubted(), last.paid().Rate()))
-	case q.lastRun:
-		return max(t.FeeRate, t.doubted())
 	}
-	return max(t.FeeRate, min(t.doubted(), 2*last.paid().Rate()))
+	least := t.FeeRate
+	if last.Claims > 0 { // A low estimate must not have it grow again.
+		least = max(least, last.paid().Rate())
+	}
+	switch {
+	case last.Claims > 0 && !t.missed(last, 1): // With none, they are out as prepaid claims, and lose nothing by being left out.
+		return least
+	case q.lastRun:
+		return max(least, t.doubted())
+	}
+	return max(least, min(t.doubted(), 2*last.paid().Rate()))
 }
