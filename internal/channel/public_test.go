@@ -309,6 +309,21 @@ func TestRepeatedSignaturesAreAnsweredOnce(t *testing.T) {
 	require.Len(t, rig.Sent[*lnwire.AnnouncementSignatures](r.hub.Out), 1)
 }
 
+// lnd's signatures can overtake its channel_reestablish.
+func TestSignaturesThatAreRepeatedBeforeTheReestablishAreAnswered(t *testing.T) {
+	r := newRouted(t, lndLike(), rig.Capacity)
+	r.Mine(3)
+	r.announced()
+	theirs := rig.Last[*lnwire.AnnouncementSignatures](r.hub.Far.Out)
+	r.hub.Wire.Reconnect()
+	rig.Replace(r.hub.Far.Out, func(m *lnwire.ChannelReestablish) []lnwire.Message {
+		m.FundingLocked = nil
+		return []lnwire.Message{theirs, m}
+	})
+	r.Run()
+	require.Len(t, rig.Sent[*lnwire.AnnouncementSignatures](r.hub.Out), 1)
+}
+
 func TestAMomentWithAFastClockDatesNoLaterUpdate(t *testing.T) {
 	r := newAnnounced(t)
 	const year = 365 * 24 * time.Hour

@@ -71,9 +71,11 @@ func (a Announcer) Greet(m *lnwire.ChannelReestablish) {
 	}
 }
 
-// Reestablish takes the peer's channel_reestablish.
+// Reestablish takes the peer's channel_reestablish. lnd may have asked already, by repeating its signatures.
 func (a Announcer) Reestablish(m *lnwire.ChannelReestablish) {
-	a.session.asked = m.FundingLocked != nil && m.FundingLocked.Retransmit&lnwire.RetransmitAnnouncement != 0
+	if m.FundingLocked != nil && m.FundingLocked.Retransmit&lnwire.RetransmitAnnouncement != 0 {
+		a.session.asked = true
+	}
 }
 
 // Receive keeps the peer's signatures until their funding is ours and deep enough. Ones for a funding that is already
