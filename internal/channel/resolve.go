@@ -74,6 +74,9 @@ func (r *resolver) save() {
 	r.unsavedFrozen, r.unsavedState = false, nil
 }
 
+// serversGrace is how long after a start a claim waits for all of a light phone's servers, before it spends a coin.
+const serversGrace = 6 * time.Second
+
 // advance carries out what the Closer decides.
 func (r *resolver) advance() (wake time.Time) {
 	c := r.c
@@ -93,12 +96,16 @@ func (r *resolver) advance() (wake time.Time) {
 	if r.unquoted = r.awaitsQuote(); r.unquoted {
 		wake = group.Sooner(wake, c.env.Began.Add(base.QuoteWait))
 	}
+	justStarted := c.env.Now.Sub(c.env.Began).Abs() < serversGrace
 	act := r.closer.Act(onchain.View{
 		Height: c.env.Height, Tip: c.env.Tip, Announced: c.env.Announced, FeeRate: c.env.Seconded(), Dearest: c.env.Dearest, Caveats: c.env.Caveats, Sharers: c.sharers(), Now: c.env.Now,
 		Hold: r.holding(), Unseen: r.unseen(), Void: c.Opening.void(), KeepsReserve: c.env.KeepsReserve, SharesFunding: c.Splicer.Kind() == splicing.AsHub, Stays: c.env.Stays,
 		Held: r.heldIDs(), MaySleep: c.env.Unreserved(), Standby: r.standby(), Identified: c.ID != (ln.ChannelID{}),
-		Stale: r.lostRecords(), Arriving: r.arrivingIDs(), ExpiryDelta: c.env.Policy.ExpiryDelta, Tagged: TaggedAlias(c),
+		Stale: r.lostRecords(), Arriving: r.arrivingIDs(), ExpiryDelta: c.env.Policy.ExpiryDelta, Tagged: TaggedAlias(c), JustStarted: justStarted,
 	})
+	if justStarted && r.closer.AwaitsServer() {
+		wake = group.Sooner(wake, c.env.Began.Add(serversGrace))
+	}
 	if act.Look {
 		r.nextPeek = time.Time{}
 		act.Status.NeedsCoins = act.Status.NeedsCoins || r.Progress.NeedsCoins

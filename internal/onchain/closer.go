@@ -186,8 +186,10 @@ type View struct {
 	// Dearest and Caveats are as in chain.Sight.
 	Dearest ln.FeeRate
 	Caveats chain.Caveats
-	Sharers Sharers
-	Now     time.Time
+	// JustStarted says that the run is so young that a claim can wait for a server.
+	JustStarted bool
+	Sharers     Sharers
+	Now         time.Time
 	// Hold keeps our commitment unpublished for now. Whatever confirms is still claimed.
 	Hold bool
 	// Unseen says that the mempool has yet to show who spends the Contested outputs at this height. Timeouts

@@ -28,6 +28,8 @@ type siege struct {
 	prizes []*prize
 	// lie is the other server's estimate, or zero while it stalls.
 	lie func() ln.FeeRate
+	// oldTips has each run begin at the tip of the last.
+	oldTips bool
 }
 
 // prize is an output that a hub takes unless the phone spends it first.
@@ -127,13 +129,19 @@ func (w *siege) runBriefly(early bool, meanwhile func()) {
 		w.hear(0, lie)
 	}
 	w.phone.Restart()
-	for range 3 {
+	for i := range 3 {
 		w.Advance(6 * time.Second)
 		meanwhile()
+		if i == 0 && w.oldTips {
+			w.phone.See()
+		}
 		w.hear(w.Chain.FeeRate(), w.lie())
 		w.phone.Channels() // A request has the shard look at the estimates.
 	}
 	w.Run()
+	if w.oldTips {
+		w.phone.Lose(rig.Stalled)
+	}
 	w.phone.Stop()
 	for _, id := range w.Chain.Mempool() {
 		r, _ := w.Chain.Lookup(id)
@@ -230,6 +238,7 @@ func TestALightPhoneInBriefRunsLosesNothingBesideAnyServer(t *testing.T) {
 				thefts, others, peak, spikeFrom, purses[purse], lie, lieFrom, early)
 
 			w := newSiege(t, purses[purse], others, thefts...)
+			w.oldTips = early && seed%2 == 0
 			reached := func(stage int) bool {
 				return []bool{true, slices.ContainsFunc(w.prizes, w.published), w.all(w.published), w.all(w.mined), slices.ContainsFunc(w.prizes, w.won)}[stage]
 			}
@@ -342,6 +351,22 @@ func TestACloseThatWaitsGivesItsCoinsToAnothersClaim(t *testing.T) {
 		}
 		require.True(t, w.won(w.prizes[hurried]))
 	}
+}
+
+func TestAClaimSpendsNoCoinInTheFirstSecondsOfARunWhileAServerIsUnheard(t *testing.T) {
+	t.Parallel()
+	w := newSiege(t, []ln.Sat{52_000}, 0, vanishes)
+	w.publishInCalm(siegeCalm)
+	w.Mine(3)
+	spendsCoin := func() bool {
+		return slices.ContainsFunc(w.phone.Broadcast, func(tx *wire.MsgTx) bool { return len(tx.TxIn) > 1 })
+	}
+	w.hear(0, ln.SatPerVByte(30))
+	w.phone.Restart()
+	w.Advance(4 * time.Second)
+	require.False(t, spendsCoin())
+	w.Advance(4 * time.Second)
+	require.True(t, spendsCoin(), "a server that hangs holds up no claim")
 }
 
 func TestALateDepositIsUsedWhileAServerIsOff(t *testing.T) {

@@ -72,18 +72,22 @@ func (t *turn) sharedRate(q quote, f funds) ln.FeeRate {
 // unheard reports whether a server may yet show a dearer market, or that the commitment is mined.
 func (v View) unheard() bool { return v.Caveats.Unquoted || v.Caveats.Unsearched }
 
-// AwaitsServer reports whether the last Act has held a child back until every server is heard.
+// AwaitsServer reports whether the last Act has held a transaction back until every server is heard.
 func (c *Closer) AwaitsServer() bool { return c.awaitsServer }
 
-// holdsBack reports whether a child must not go out. One that stays under the market is worse than none: if the peer has the
-// commitment mined, the child follows by itself, and its fee is gone. An estimate at which no claim could be paid changes nothing.
+// holdsBack reports whether a transaction must not spend coins now. None does while a server is unheard, though a claim waits only briefly.
+// A child that stays under the market is worse than none: if the peer has the commitment mined, the child follows by itself, and its
+// fee is gone. An estimate at which no claim could be paid changes nothing.
 func (t *turn) holdsBack(q quote, f funds) bool {
+	if t.unheard() && (t.opensWindows(q) || t.JustStarted && !q.lastRun) {
+		t.awaitsServer = true
+		return true
+	}
 	if !t.opensWindows(q) {
 		return false
 	}
-	t.awaitsServer = t.unheard()
 	shared := t.sharedRate(q, f)
-	return t.awaitsServer || shared < t.seconded() || shared < t.doubted() && t.doubted().Fee(ClaimsWeight(1)) <= f.available
+	return shared < t.seconded() || shared < t.doubted() && t.doubted().Fee(ClaimsWeight(1)) <= f.available
 }
 
 // ceiling is the highest rate that a transaction bids for the sake of those that follow, or zero if there is none.

@@ -18,7 +18,7 @@ The model that attacked the fix of sifter-1 found those named ferry. A new prope
 The rules are in `onchain/sharing.go`. Nothing new is stored.
 
 **Tests.** `TestALightPhoneInBriefRunsLosesNothingBesideAnyServer` plays whole nodes. It varies the thefts, the number of closes and payments, the coins, the lie, who answers first, whether a hub pays for a waiting commitment, and the stage at which the lie and the spike begin.
-It takes `-sieges N`. Its estimates are given to the node directly, so it does not test the Electrum client or old blocks.
+It takes `-sieges N`. Its estimates are given to the node directly, so it does not test the Electrum client.
 The directed tests are `TestACoinThatPaysForTheClaimsIsThereForThem`, `TestAChildLeavesTheCoinThatItsClaimNeeds`, `TestALateDepositIsUsedWhileAServerIsOff`,
 `TestACloseOnAnUnminedSpliceIsPaidForBesideAServerThatIsOffOrLow` and `TestACoinlessPhonePublishesOnNoEstimateThatAnotherMayYetContradict`.
 

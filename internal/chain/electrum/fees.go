@@ -48,6 +48,8 @@ type quote struct {
 	height int32
 	// paid, if it has been read, is the lowest mean rate of its last blocks.
 	paid ln.FeeRate
+	// unproved says that the server has refused to show that.
+	unproved bool
 }
 
 // quoted reports the server's latest. That of its greeting counts until its first pass has ended, which a hub can make slow.
@@ -87,16 +89,19 @@ func (c *Client) weighEstimates() {
 	}
 	var independent []ln.FeeRate
 	var listed int
-	var paid ln.FeeRate
+	var last quote
 	for _, one := range c.servers {
 		if !one.Independent {
 			continue
 		}
 		listed++
 		if q, _ := one.quoted(); q.rate != 0 && c.fresh(q) {
-			independent, paid = append(independent, q.rate), q.paid
+			independent, last = append(independent, q.rate), q
 			c.fees.estimatedAt = max(c.fees.estimatedAt, min(q.height, c.best.tip().Height)) // A greeting may claim any height.
 		}
+	}
+	if listed > 1 && len(independent) == 1 && last.unproved { // Nothing could contradict it.
+		independent = nil
 	}
 	c.lookout.Guess(len(independent) == 0)
 	c.caveats.Unquoted, c.caveats.Unseconded = slices.ContainsFunc(c.servers, c.quoteIsComing), listed > 1 && len(independent) < 2
@@ -104,7 +109,7 @@ func (c *Client) weighEstimates() {
 	case len(independent) > 0:
 		dearest := slices.Max(independent)
 		if c.caveats.Unseconded { // The blocks stand in for the server that could have contradicted a low estimate.
-			dearest = max(dearest, paid)
+			dearest = max(dearest, last.paid)
 		}
 		c.lookout.Dispute(dearest)
 		slices.Sort(independent)

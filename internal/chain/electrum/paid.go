@@ -30,7 +30,7 @@ func (s *session) isChecked() bool {
 	return s.server.Independent && s.client.lookout.Floating && s.client.network.Costly()
 }
 
-// readQuote returns the server's estimate, within what its last blocks have paid. If it does not show that, it has none.
+// readQuote returns the server's estimate, within what its last blocks have paid. If it does not show that, only a modest one counts.
 func (s *session) readQuote(height int32) (quote, error) {
 	rate, err := s.readEstimate()
 	q := quote{rate: rate, height: height}
@@ -38,9 +38,12 @@ func (s *session) readQuote(height int32) (quote, error) {
 		return q, err
 	}
 	paid, err := s.readPaid(height)
+	if err != nil && s.ctx.Err() == nil { // It may have been between two blocks.
+		paid, err = s.readPaid(height)
+	}
 	if err != nil {
-		s.client.log.Debug("Electrum server does not show the fees of its last blocks", "server", s.server.Addr, "error", err)
-		return quote{height: height}, context.Cause(s.ctx)
+		s.client.log.Info("Electrum server does not show the fees of its last blocks", "server", s.server.Addr, "error", err)
+		return quote{rate: min(rate, chain.UnsecondedRate), height: height, unproved: true}, context.Cause(s.ctx)
 	}
 	q.rate, q.paid = min(rate, max(chain.UnsecondedRate, maxOverPaid*slices.Max(paid))), slices.Min(paid)
 	return q, nil

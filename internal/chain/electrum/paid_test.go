@@ -2,6 +2,7 @@ package electrum
 
 import (
 	"fmt"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -54,8 +55,8 @@ func TestOnMainnetTheLastBlocksBoundAnEstimate(t *testing.T) {
 		"a high one in a calm market":    {blocks: []float64{5, 5, 5}, lie: 5000, dearest: 50},
 		"a high one in a spike":          {blocks: []float64{5, 5, 100}, lie: 5000, dearest: 400},
 		"a high one that is alone":       {blocks: []float64{5, 5, 5}, lie: 5000, dearest: 50, alone: true},
-		"a high one with no proof":       {blocks: []float64{5, 5, 5}, lie: 5000, dearest: 5, refused: "blockchain.transaction.id_from_pos"},
-		"a high one with no coinbase":    {blocks: []float64{5, 5, 5}, lie: 5000, dearest: 5, refused: "blockchain.transaction.get"},
+		"a high one with no proof":       {blocks: []float64{5, 5, 5}, lie: 5000, dearest: 50, refused: "blockchain.transaction.id_from_pos"},
+		"a high one with no coinbase":    {blocks: []float64{5, 5, 5}, lie: 5000, dearest: 50, refused: "blockchain.transaction.get"},
 		"a low one beside a true spike":  {blocks: []float64{5, 5, 1000}, lie: 1, dearest: 1000},
 		"a low one that is alone":        {blocks: []float64{60, 60, 60}, lie: 1, dearest: 60, alone: true},
 		"one that is alone after a blip": {blocks: []float64{5, 900, 5}, lie: 6, dearest: 6, alone: true},
@@ -95,5 +96,35 @@ func TestTheBlocksStandInForAServerThatGoesOff(t *testing.T) {
 			require.GreaterOrEqual(w, w.sight().Dearest, ln.SatPerVByte(60))
 		}
 		require.True(w, w.sight().Caveats.Unseconded)
+	})
+}
+
+func TestALoneEstimateWithNoProofIsNone(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.onMainnet()
+		w.minePaying(60, 60, 60)
+		w.estimating(hubs, 1, "blockchain.transaction.id_from_pos")
+		w.down[independent].Store(true)
+		w.start()
+		time.Sleep(silence)
+		require.True(w, w.sight().Guessing)
+	})
+}
+
+func TestOneRefusedProofSilencesNoServer(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.onMainnet()
+		w.minePaying(200, 200, 200)
+		w.estimating(hubs, 1, "blockchain.transaction.id_from_pos")
+		var refused atomic.Bool
+		w.overrule(independent, func(r *request) string {
+			if r.Method == "blockchain.transaction.id_from_pos" && !refused.Swap(true) {
+				return `"error":{"code":1,"message":"no"}`
+			}
+			return ""
+		})
+		w.start()
+		time.Sleep(time.Second)
+		require.Equal(w, ln.SatPerVByte(200), w.sight().Dearest)
 	})
 }
