@@ -25,11 +25,15 @@ func (x *export) halves() {
 	}
 }
 
+// together is the time, in milliseconds, within which several groups' overrides count as one. Each group had been
+// down for longer than that, so none has lost a letter of another's new era.
+const together = 10_000
+
 // dateOf dates what is left of an era by the override that ended it. It is zero if there has been none, since a gap is then a fault.
 func dateOf(c op.Clearing, all op.Clearings) uint64 {
 	end := c.Since
 	for _, other := range all {
-		if !c.Unmatched && !other.Unmatched && other.Since > c.Since && (end == c.Since || other.Since < end) {
+		if !c.Unmatched && !other.Unmatched && other.Since > c.Since+together && (end == c.Since || other.Since < end) {
 			end = other.Since
 		}
 	}

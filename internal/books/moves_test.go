@@ -157,6 +157,28 @@ func TestEachOverrideHasItsOwnRow(t *testing.T) {
 	require.Equal(t, rows, unknownRows(t, h), "a period that is over does not change")
 }
 
+func TestANewLinkOfAnOverriddenShardDatesNoLaterLoss(t *testing.T) {
+	h := newHarbor(t, 12)
+	payer, payee := h.apart()
+	idle := h.phones[slices.IndexFunc(h.phones, func(e *rig.End) bool {
+		return e.Far.Shard() != payer.Far.Shard() && e.Far.Shard() != payee.Far.Shard()
+	})]
+	h.hub.OverrideOne(idle.Far.Shard(), h.hub.Backup())
+	require.Empty(t, unknownRows(t, h))
+	require.Equal(t, move.Done, h.hub.AwaitMove(h.hub.BeginMove(h.hub.SlotsOf(idle.Node))))
+	require.Empty(t, unknownRows(t, h))
+
+	h.Sim.Skip(2 * time.Hour)
+	old := h.hub.Backup()
+	payer.Pay(payee, 2_000_000).Succeeds()
+	h.Advance(time.Minute)
+	h.hub.OverrideOne(payer.Far.Shard(), old)
+	at := h.Sim.Now().Truncate(time.Hour)
+	rows := unknownRows(t, h)
+	require.Len(t, rows, 1)
+	require.WithinDuration(t, at, rows[0].At, 0)
+}
+
 // apart returns two phones on different shards.
 func (h *harbor) apart() (one, other *rig.End) {
 	i := slices.IndexFunc(h.phones, func(e *rig.End) bool { return e.Far.Shard() != h.phones[0].Far.Shard() })

@@ -118,7 +118,7 @@ func Open(env group.Env) *Box {
 	})
 	b.overrides = env.Overrides()
 	for _, e := range b.busy {
-		e.link.past.begin(b.overrides, e.link.end(), env.Now())
+		e.link.past.begin(b.overrides, e.link.end(), b.newEra())
 		b.notePast(e.link)
 	}
 	b.markUnacknowledged()
@@ -132,7 +132,7 @@ func (b *Box) touch(peer group.Index) *link {
 	l := b.links[peer]
 	if l == nil {
 		l = newLink(b.env.Self(), peer, b.env.Now())
-		l.past.begin(b.overrides, 0, b.env.Now())
+		l.past.begin(b.overrides, 0, b.eraForNewLink())
 		b.notePast(l)
 		b.links[peer] = l
 	}

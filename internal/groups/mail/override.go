@@ -1,7 +1,7 @@
 package mail
 
 import (
-	"time"
+	"cmp"
 
 	"harborlane.example/spliced/internal/codec"
 	"harborlane.example/spliced/internal/format"
@@ -62,11 +62,23 @@ func (p *past) era() uint64 {
 }
 
 // begin notes the group's count of overrides, and the number of its next letter.
-func (p *past) begin(count uint32, next uint64, now time.Time) {
+func (p *past) begin(count uint32, next, era uint64) {
 	if count > p.stored.Count {
-		era := max(p.era()+1, uint64(max(now.UnixMilli(), 0))+uint64(count))
+		era = max(p.era()+1, era)
 		p.stored.Count, p.stored.Cuts, p.unsaved = count, append(p.stored.Cuts, cut{era, next}), true
 	}
+}
+
+func (b *Box) newEra() uint64 { return uint64(max(b.env.Now().UnixMilli(), 0)) + uint64(b.overrides) }
+
+// eraForNewLink is that of the other links. A name of its own would pass for a further override, of which most groups never hear.
+func (b *Box) eraForNewLink() (era uint64) {
+	for _, l := range b.links {
+		if l != nil {
+			era = max(era, l.past.era())
+		}
+	}
+	return cmp.Or(era, b.newEra())
 }
 
 // LatestEra names the latest override of this group or of any that it has heard from, or is zero.
