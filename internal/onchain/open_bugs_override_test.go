@@ -78,6 +78,28 @@ func TestOpenBugShardsCannotMergeAfterAnOverrideOfOne(t *testing.T) {
 	openbugs.Expect(t, "unlisted-47", phase == move.Done, "two shards can be merged")
 }
 
+func TestOpenBugShardsCannotMergeAfterAPeersProof(t *testing.T) {
+	t.Parallel()
+	w := newTown(t)
+	old := w.hub.Backup()
+	w.revoke()
+	w.hub.Restore(old)
+	late := w.hub.Groups[group.Shard(0)]
+	if late == w.hub.ShardOf(w.payee.ID[:]) {
+		late = w.hub.Groups[group.Shard(1)]
+	}
+	w.Advance(time.Second)
+	late.Stop() // Real shards never learn of the proof at the same instant.
+	w.Heal()
+	w.Advance(time.Second)
+	late.Restart()
+	w.Advance(time.Minute)
+	w.hub.Recover()
+	w.Heal()
+	phase := w.hub.AwaitMove(w.hub.BeginMerge(group.Shard(1), group.Shard(0)))
+	openbugs.Expect(t, "disks-6", phase == move.Done, "two shards can be merged")
+}
+
 func TestOpenBugARowThatCannotBeDecodedStopsItsGroup(t *testing.T) {
 	t.Parallel()
 	w := newPhoneTown(t)

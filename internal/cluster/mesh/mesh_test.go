@@ -15,6 +15,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"harborlane.example/spliced/internal/format"
+	"harborlane.example/spliced/internal/lab/openbugs"
 )
 
 type machine struct {
@@ -81,21 +82,34 @@ func TestMessagesArriveWholeAndInOrder(t *testing.T) {
 	}
 }
 
+// hearsACopy reports whether machine 0 takes a link from a machine 1 that is not at its listed address.
+func hearsACopy(t *testing.T, m *Mesh) bool {
+	config, err := newTLS(m.Secret)
+	require.NoError(t, err)
+	conn, err := tls.Dial("tcp", m.Machines[0], config)
+	require.NoError(t, err)
+	defer conn.Close()
+	require.NoError(t, binary.Write(conn, binary.BigEndian, hello{From: 1, To: 0, Machines: 2, Address: addressTag(new("elsewhere:1"))}))
+	_, err = conn.Read(make([]byte, 1))
+	return err == nil
+}
+
 func TestACopyAtAnotherAddressIsHeardOnlyWhileItsOriginalIsNot(t *testing.T) {
 	m := pair(t)
-	heard := func() bool {
-		config, err := newTLS(m[1].Secret)
-		require.NoError(t, err)
-		conn, err := tls.Dial("tcp", m[0].Machines[0], config)
-		require.NoError(t, err)
-		defer conn.Close()
-		require.NoError(t, binary.Write(conn, binary.BigEndian, hello{From: 1, To: 0, Machines: 2, Address: addressTag(new("elsewhere:1"))}))
-		_, err = conn.Read(make([]byte, 1))
-		return err == nil
-	}
+	heard := func() bool { return hearsACopy(t, m[0].Mesh) }
 	require.False(t, heard())
 	m[1].Close()
 	require.Eventually(t, heard, time.Minute, 10*time.Millisecond, "the machine may have moved")
+}
+
+func TestOpenBugATrialCopyIsHeardWhileItsOriginalIsDown(t *testing.T) {
+	m := pair(t)
+	m[1].Close()
+	heard := false
+	for began := time.Now(); !heard && time.Since(began) < time.Minute; time.Sleep(10 * time.Millisecond) {
+		heard = hearsACopy(t, m[0].Mesh)
+	}
+	openbugs.Expect(t, "suspects-22", !heard, "a trial copy of a machine never speaks for it")
 }
 
 func TestOnlyTheRightMachineIsHeard(t *testing.T) {

@@ -1,12 +1,15 @@
 package shard_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"harborlane.example/spliced/internal/format"
+	"harborlane.example/spliced/internal/groups/keyspace"
+	"harborlane.example/spliced/internal/lab/openbugs"
 	"harborlane.example/spliced/internal/lab/rig"
 	"harborlane.example/spliced/internal/op"
 )
@@ -86,15 +89,27 @@ func TestAProofAgainstAStateThatWasAgreedSinceHaltsAgain(t *testing.T) {
 }
 
 func TestAProofFromBeforeAnUpgradeIsFinalHaltsThen(t *testing.T) {
-	rig.InOwnProcess(t, func() { require.True(t, haltsAtFormat8(t, 0)) })
+	rig.InOwnProcess(t, func() { require.True(t, haltsAtFormat8(t, 0, nil)) })
 }
 
 func TestAProofOutlastsItsChannelsCloseUntilAnUpgradeIsFinal(t *testing.T) {
-	rig.InOwnProcess(t, func() { require.True(t, haltsAtFormat8(t, 2200)) })
+	rig.InOwnProcess(t, func() { require.True(t, haltsAtFormat8(t, 2200, nil)) })
+}
+
+// 0.4.0 deleted the closed channel's rows, which this release keeps.
+func TestOpenBugAProofWhoseChannelWasArchivedHaltsNothing(t *testing.T) {
+	rig.InOwnProcess(t, func() {
+		halted := haltsAtFormat8(t, 2200, func(e *rig.End, disk rig.Disk) {
+			rows := disk[slices.Index(e.Groups, e.Shard())]
+			rows.Drop(keyspace.Channels)
+			rows.Drop(keyspace.LoadedChannels)
+		})
+		openbugs.Expect(t, "disks-5", halted, "a hub that a peer has proved stale halts")
+	})
 }
 
 // haltsAtFormat8 has a peer prove a hub stale so many blocks before that.
-func haltsAtFormat8(t *testing.T, blocks int) bool {
+func haltsAtFormat8(t *testing.T, blocks int, archive func(*rig.End, rig.Disk)) bool {
 	format.Activate(7)
 	w, hub, phones := rig.Star(t, 1, 1, rig.Options{})
 	snapshot := hub.Backup()
@@ -105,7 +120,11 @@ func haltsAtFormat8(t *testing.T, blocks int) bool {
 	w.Mine(min(blocks, 10))
 	w.Mine(blocks)
 	if blocks > 0 {
-		hub.Restore(hub.Backup())
+		disk := hub.Backup()
+		if archive != nil {
+			archive(phones[0].Far, disk)
+		}
+		hub.Restore(disk)
 		w.Mine(1)
 	}
 	format.Activate(8)
