@@ -1,4 +1,4 @@
-# backups-5, fringe-2, fringe-4, replicas-9, warden-3, warden-5, usher-3, mason-2 to 5: a mark of an unknown lineage was taken for proof
+# backups-5, fringe-2, fringe-4, replicas-9, warden-3, warden-5, usher-3, mason-2 to 6: a mark of an unknown lineage was taken for proof
 
 Found by the models that tested backups, replicas and the operator's tools. **Fixed.** The last two sections have the rule that stands, and the others say how we came to it.
 
@@ -86,7 +86,7 @@ The times of service are gone. They had guessed the other way, and so hid two re
 
 ## No date is proof
 
-The model that attacked that rule found four more faults. All are fixed.
+The model that attacked that rule found five more faults. All are fixed.
 
 | Bug | How it showed, and why | Fix | Test |
 | --- | --- | --- | --- |
@@ -94,6 +94,7 @@ The model that attacked that rule found four more faults. All are fixed.
 | mason-2 | After usher-3's scene the real cluster gave itself up, since the copy's declaration stayed in the mark | It ends when another directory passes | `TestAClusterThatIsDeclaredCurrentDoesNotGiveItselfUp` |
 | mason-4 | A cluster's backup that had once been started on a new host passed there later, as put back | Only a directory that has served on a host is put back there | `TestABackupThatWasLookedAtOnANewHostDoesNotPassThereLater` |
 | mason-5 | `--declare-current` travelled with a copy | It stores the directory's imprint | The same |
+| mason-6 | A cluster was frozen by a rehearsal from its seed on its own hosts. That node needs no `recover`, so it gave up the real directories unasked | Only a stale directory's recovery does that. After an empty one, the operator is asked | `TestAHubCanBePutBackAfterARehearsalFromItsSeed` |
 
 That removes the hourly write of a date, and adds 3 kB to the mark's slot, within the block that it already had. A backup that is older than those 128 points, or that meets an unknown mark of 0.4.0, is undecided where it was stale.
 A look at a lone hub's copy leaves no mark, so the next start on that host is as on any new one (known-4).

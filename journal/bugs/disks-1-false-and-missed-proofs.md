@@ -15,4 +15,5 @@ A peer that fills it is no longer a witness of a younger channel. `TestTheCloseO
 and is now `TestTheCloseOfAYoungerChannelMakesOpenInvoicesUnknown`. A channel that 0.4.0 has forgotten is on no list.
 
 **The rest of disks-5.** A proof was still dropped if its channel was archived before `cluster finalize`, since only the channel has it. Such a channel now stays until then, which needs no new field (`TestAProofOutlastsItsChannelsCloseUntilAnUpgradeIsFinal`).
-Nothing can be done about one that 0.4.0 itself has archived. All that it leaves is the row of a review, which the forged evidence of disks-1 and the false proof of shards-1 leave too.
+No fix is possible for one that 0.4.0 itself has archived (`TestOpenBugAProofWhoseChannelWasArchivedHaltsNothing`). All that it leaves is the row of a review, which the forged evidence of disks-1 and the false proof of shards-1 leave too.
+The first node must halt, and the other two are sound and must not.

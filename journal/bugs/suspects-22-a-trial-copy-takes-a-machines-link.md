@@ -9,4 +9,5 @@
 
 **What was rejected.** Refusing every address that differs, which would cut off a machine that has moved or is behind a proxy. Letting the first process keep the link, which locks the real machine out after its restart.
 
-**What remains.** A copy is still heard while its original is down, so the manual still says to keep it from the hub's machines.
+**What remains has no fix.** A copy is still heard while its original is down (`TestOpenBugATrialCopyIsHeardWhileItsOriginalIsDown`). A machine that was stopped, copied and started elsewhere is either a trial or a move,
+and only its operator knows which. We built the refusal, and it locked out the machine that had moved. So the manual still says to keep it from the hub's machines.

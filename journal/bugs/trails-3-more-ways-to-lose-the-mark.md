@@ -14,7 +14,7 @@ A directory that took the mark late also stored its history as the start had see
 
 With trails-3, a disk that is put back in that window is doubted in the groups that the empty one did join, where it used to be stale. One such disk catches up either way.
 
-**Not mended: trails-4 and trails-5.** Both are waits beside a dead machine that the fix of replicas-6 brought. A survivor that was alone for 8 s has seen the same packets as one that an override passed over,
+**trails-4 and trails-5 have no fix.** Both are waits beside a dead machine that the fix of replicas-6 brought. A survivor that was alone for 8 s has seen the same packets as one that an override passed over,
 and the machine that returns has the same disk as in suspects-3. Going on, even as after an override, would deny confirmed payments there. A survivor on 0.4.0 cannot say whether it was alone, so it vouches for no empty disk.
 
 `TestOpenBugASurvivorThatWasAloneVouchesForNobody` has both waits.
@@ -24,6 +24,15 @@ The two running machines then have the very bytes that they have in the harmless
 
 A third look built the only rule that ends the waits, by which a survivor that stayed up vouches however long it was alone. The two tests of replicas-6 and suspects-3 then failed, for a survivor that was cut off and for one that was frozen,
 since the group served without a confirmed record. The waits are the price of that fix, and we gave them up.
+
+In short, take these two histories. In both, A runs throughout and hears nobody for a minute, and B then starts beside it while C is silent.
+
+| | During that minute | A and B must |
+| --- | --- | --- |
+| trails-4 and 5 | B and C are down | Go on |
+| replicas-6 and suspects-3 | A is cut off. B runs on another disk and host, is overridden with C, and confirms a record. Both then stop | Wait for C |
+
+A's packets and clock, and B's disk, mark and note, are the same in both. Only an override that waited longer before it passed over A would move the limit of 8 s, and every hub that had lost two machines would then stay down that much longer.
 
 **trails-8.** An override on one machine stored its leap once a second machine had reported, though that one stayed out, and the channels were suspect when the third came back. A report now says that its sender is overridden,
 and in a group of three an override waits until a majority is that, or is in Raft. `TestAnOverrideThatTheSecondMachineLacksLeavesNoTrace` shows it. The field needs format 8, and the group could not have served in that wait.

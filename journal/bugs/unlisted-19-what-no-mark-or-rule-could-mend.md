@@ -21,7 +21,7 @@ These were known in 0.4.0, except disks-6, which was found by the model that att
 | known-21 | Let a matching mark vouch for a disk | A snapshot of a whole host matches too, so one restored host could lose confirmed records. Four machines now get four replicas | `TestOpenBugTwoIntactDisksWaitForAThirdMachine` |
 | unlisted-36 | Review all statuses at an override | One that lost nothing leaves the same records, and would then disown every open invoice and take back every failure. The review follows [the first proof](unlisted-36-statuses-after-an-override.md) | `TestOpenBugAnOverrideKeepsAFailureThatItsLostRecordsRepeated` |
 | unlisted-29 | Punish while a survey waits | That needs a shard that reads blocks and signs nothing else, for slots that it may not own | `TestOpenBugAnOverriddenShardPunishesNothingWhileItsSurveyWaits` |
-| unlisted-47 | Merge shards of different histories under a new count | Every channel of both would become suspect, at a step that promises to change nothing | `TestOpenBugShardsCannotMergeAfterAnOverrideOfOne` |
+| unlisted-47 | Merge shards of different histories under a new count | Every channel of both would become suspect, at a step that promises to change nothing | `TestOpenBugShardsCannotMergeAfterAnOverrideOfOne`, and for disks-6 `…AfterAPeersProof` |
 
 ## Built and dropped
 
@@ -34,6 +34,13 @@ We built the least form of each rule below, and ran the tests of its bug and of 
 | unlisted-29 | A survey ends after 10 s, unless it knows of a silent group that may have its slots | The cheat was punished. But the source of a forgotten merge served the slots of its target |
 | unlisted-47, disks-6 | The target of a merge takes its source's higher count of overrides | The merge was done. But the sound shard then refused to force-close on an absent peer, because its commitment "may be revoked" |
 | unlisted-19 | A cluster's mark is flushed with its log | A hung state folder stopped the cluster |
+| unlisted-19 | The same, but a flush waits only 100 ms for the mark, and not at all while an earlier write hangs | A hung folder stopped nothing, and a quick one cost 2 to 10% of the records a second. But one that takes 20 ms raised a record's median from 6 ms to 43, and cut the rate to a sixth. The manual lets that folder be slow |
 | unlisted-19 | A start fails if the mark cannot be opened | A fault of that folder kept a sound node from running |
 | known-4, host-snapshot | A missing mark counts as proof | A move to a new host was taken for a restore. A snapshot of a whole host has its mark, and would still pass |
 | suspects-22 | A machine at another address than the listed one is never heard | A machine that had moved was locked out. Its hello is the same as a trial copy's |
+
+## No fix is possible
+
+- **host-snapshot.** A host that is restored whole has, byte for byte, what it had after a power cut at the moment of its snapshot. If the third replica lacks the lost records too, every report is the same as well.
+  The group must go on after the power cut, and must not after the restore.
+- **A run that could never write its mark** (unlisted-19) has changed nothing outside its directory. A snapshot from before it leaves the host as if it had never run, and that node must start as usual.

@@ -13,4 +13,6 @@ A single machine stops with the cause, as for any corrupt record, and so no long
 
 **Wrong guess.** We had held that the Step could not be cut off, since it shares a batch of signatures with other groups'. Its queued jobs only write to memory that is dropped with it.
 
-**What remains.** The group itself stops for as long as it must read that row (`TestOpenBugARowThatCannotBeDecodedStopsItsGroup`). Going on without a row could lose money, and a call that is cut off may have half changed the App.
+**The rest is given up.** The group itself stops for as long as it must read that row (`TestOpenBugARowThatCannotBeDecodedStopsItsGroup`). We built a shard that fails only the call which meets the row, and gave an evicted channel a faulty one.
+The call had by then taken the peer out of the index of evicted ones, and that half of its work was stored. The next call was told that there is no such channel, so nothing would have watched it again.
+Even a read can write, as when it finds an invoice expired. A stop that names its cause is the lesser harm.

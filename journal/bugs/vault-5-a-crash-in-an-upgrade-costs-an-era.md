@@ -23,3 +23,8 @@ A backup by `cp -al` before the upgrade changes every file's time of change, so 
 
 The excuse was tried again beside the [freshness mark](../freshness-mark.md), and undone again. A directory of format 4 or 5 has no mark, so the mark does not help.
 The change could only pass with a weaker `TestAnEarlierReleasesOwnFilesAreToldFromTheirBackup`, and a second reader refused that.
+
+## manual-16
+
+The payer's wait after such an era grew from 12 blocks to 156 with the claim window. **No fix is possible.** The disk is the same whether the lost state never sent the forward, or signed it with a window.
+In the second case the absent payee can claim for 144 blocks after the expiry, and a hub that had refunded the payer sooner would pay for the forward itself.

@@ -1,5 +1,7 @@
 package freshness
 
+import "cmp"
+
 // A run that meets no peer and takes no request revokes nothing and confirms nothing, so no directory is stale for lacking it.
 // That is what tells a rehearsal, or a look at an old directory, from the real node.
 
@@ -22,7 +24,7 @@ const (
 	noWord word = iota
 	// replaced says that the node has gone on for good from a stale directory.
 	replaced
-	// disputed says that it has yet to, and that the mark alone would have let that directory pass.
+	// disputed says that an exact copy has been declared stale, or that the node has gone on from an empty directory.
 	disputed
 )
 
@@ -44,8 +46,10 @@ func (i interlude) judge(h *history, here, last point, mark *record) verdict {
 
 // accept changes the record of a node that goes on for good.
 func (m *Mark) accept(r *record) {
-	if m.Found.Stale != 0 || r.interlude.word == disputed || r.superseded != (point{}) {
+	if m.Found.Stale != 0 {
 		r.interlude.word = replaced
+	} else if r.superseded != (point{}) {
+		r.interlude.word = cmp.Or(r.interlude.word, disputed)
 	}
 	r.superseded = point{}
 }

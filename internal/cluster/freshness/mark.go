@@ -198,6 +198,8 @@ func (m *Mark) reconcile(cfg Config, h *history, end wal.Position, declaredCurre
 		found = missing
 	case excused, cfg.KnownStale, cfg.Unattended, h.Stale != 0 && !m.served.Succeeds.IsZero(): // The last has no channel left to save.
 		found = stale
+	case wasCluster:
+		return fmt.Errorf("%w; that copy was a cluster, so first make sure that all its machines are stopped for good", ErrUndecided)
 	default:
 		return ErrUndecided
 	}

@@ -192,3 +192,14 @@ func TestABackupThatWasLookedAtOnANewHostDoesNotPassThereLater(t *testing.T) {
 		require.Nil(s.t, s.try(s.copyOf(backup), 1), "nor does the operator's word pass to a copy")
 	})
 }
+
+func TestAHubCanBePutBackAfterARehearsalFromItsSeed(t *testing.T) {
+	play(t, func(s stage, hub string) {
+		p := openAt(s.t, vfs.Default, s.t.TempDir(), s.hosts[0], func(cfg *freshness.Config) { cfg.KnownEmpty, cfg.Unused, cfg.Lazy = true, true, true })
+		for range 2 { // Such a node needs no recovery, so it accepts its disk unasked.
+			require.NoError(s.t, p.mark.Accept())
+		}
+		p.finish()
+		s.vouchFor(hub, 0)
+	})
+}
