@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"harborlane.example/spliced/internal/app/cli/clitest"
+	"harborlane.example/spliced/internal/lab/simchain"
 	"harborlane.example/spliced/phone"
 	pb "harborlane.example/spliced/proto/spliced/v1"
 )
@@ -51,4 +52,13 @@ func TestAPhoneOnASignetIsRestoredFromItsPhrase(t *testing.T) {
 		wallet, _ := p.GetWallet(ctx, &pb.GetWalletRequest{})
 		return wallet.GetBalance().GetSpendableSat() == 70_000
 	})
+}
+
+func TestALightRestoreLowersItsHeightToTheBirthday(t *testing.T) {
+	w := clitest.NewSignetWorld(t)
+	w.Mine(10)
+	chain := phone.Chain{Network: phone.Signet, SignetChallenge: hex.EncodeToString(w.Server.Network.Challenge), Electrum: []string{serveElectrum(w, simchain.Honest)}}
+	found := filepath.Join(w.Root, "found")
+	require.NoError(t, phone.Restore(found, chain, phone.Phrase{Words: phone.NewDatedPhrase()}, w.Height()))
+	require.Contains(t, w.Machine(found, "").Read("spliced.toml"), "restore_height = 1\n")
 }

@@ -52,13 +52,18 @@ func TestAHubsSpliceInThatABumpHasDroppedCountsOnce(t *testing.T) {
 	h.hub.Crash()
 	h.Advance(long)
 	rig.Equal(h.World, "what is splicing in", h.phones[1].Far.View().Pending, 0)
-	other := &op.PriceSplice{Channel: h.phones[0].Far.Alias, Amount: amount, Quote: op.SpliceQuote{FeeRate: market}}
-	require.Contains(t, rig.Ask[op.Error](h.hub, other).Message, "kept for queued splices")
+	h.keepsFromTheFirstChannel(amount)
 
 	h.Heal()
 	h.bump(3*market, long)
 	h.released(2, 1, 2)
 	rig.Equal(h.World, "what is splicing in once it is back", h.phones[1].Far.View().Pending, amount)
+}
+
+func (h *harbor) keepsFromTheFirstChannel(amount ln.Sat) {
+	h.T.Helper()
+	other := &op.PriceSplice{Channel: h.phones[0].Far.Alias, Amount: amount, Quote: op.SpliceQuote{FeeRate: market}}
+	require.Contains(h.T, rig.Ask[op.Error](h.hub, other).Message, "kept for queued splices")
 }
 
 func chasing(t *testing.T) *harbor {
@@ -188,4 +193,19 @@ func TestABumpsBudgetMustOutbidTheChild(t *testing.T) {
 	rig.Ask[op.Settlement](h.hub, bump)
 	h.Advance(brief)
 	h.released(2, 2)
+}
+
+func TestAClosingChannelsSpliceInThatABumpHasDroppedCountsOnce(t *testing.T) {
+	h := newHarbor(t, 2, rig.Options{})
+	closing := h.phones[1].Far
+	h.request(h.phones[0])
+	amount := h.hub.Wallet().Spendable * 2 / 3
+	closing.Request(amount, op.SpliceAuto)
+	h.settle(brief)
+	rig.Ask[op.Channel](h.hub, &op.Close{Channel: closing.Alias, Force: true})
+	h.bump(20*market, brief)
+	h.released(2, 1)
+	h.hub.Crash()
+	h.Advance(brief)
+	h.keepsFromTheFirstChannel(amount)
 }

@@ -9,3 +9,5 @@
 **Tests.** `TestAHubsSpliceInThatABumpHasDroppedCountsOnce`.
 
 **Cost.** One stored flag, so it waits for format 8. If a reorg alone changes which transaction stands, the channels hear of it after the next round or confirmation.
+
+**weaver-2.** The model that attacked this fix found that a channel which was being force-closed ignored the order. It now takes it: `TestAClosingChannelsSpliceInThatABumpHasDroppedCountsOnce`.

@@ -17,10 +17,11 @@ A light phone now asks its independent servers for the history of the seed's fir
 
 With a Bitcoin node, a given height is lowered to that of the seed's birthday if the server has that block (`TestARestoreBeginsAtTheSeedsBirthday`). The earlier argument had looked only for a way to search the server,
 and missed that the seed bounds the search. Such a restore reads the blocks since the birthday, as one with no height does, and `init` waits up to 30 s for the server.
+At first a light phone was left with its first 20 addresses alone, and a tester's coin at the 25th was missed (mason-8). It now uses the birthday too: `TestALightRestoreLowersItsHeightToTheBirthday`.
 
 ## No fix is possible for the rest
 
-A height that is too high still hides older coins if the Bitcoin node has pruned the birthday's block or is out of reach at `init`, or if the seed has no birthday (`TestOpenBugARestoreHeightThatIsTooHighHidesOlderCoins`).
+A height that is too high still hides older coins if the chain servers are out of reach at `init`, if the Bitcoin node has pruned the birthday's block, or if the seed has no birthday (`TestOpenBugARestoreHeightThatIsTooHighHidesOlderCoins`).
 An unspent coin leaves no trace in later blocks, so only the earlier ones can show it. A pruned server lacks them. With no birthday the only bound is block 1, which is the default: a height is the user's order not to read so far.
 Bitcoin Core's `scantxoutset` could warn of such coins, but we cannot run that program.
 

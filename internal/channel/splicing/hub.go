@@ -114,7 +114,7 @@ func (sp *Splicer) Obey(o *letters.Order) {
 		s.step(o)
 		return
 	}
-	if s := as[*hubSplice](sp); s != nil && s.Roll == o.Roll && sp.host.Condition().Active && !s.Over {
+	if s := as[*hubSplice](sp); s != nil && s.Roll == o.Roll && (sp.host.Condition().Active || o.Step == letters.Sent) && !s.Over {
 		s.obey(o)
 	} else if o.Step <= letters.Ask {
 		sp.host.Raise((*events.Report)(Refusal(o, sp.host.Alias(), "it has left the settlement, or is offline")))
