@@ -181,7 +181,26 @@ The two releases did not run alternately, so the difference is only an estimate.
 | 2db5a4c1 | 11 s | 691 us | 683 / 765 ms | Passed |
 | 6f66fcc8 | 43 s | 683 us | 716 / 895 ms | Passed |
 
-On like hosts the fixes thus cost 4 to 8% of the hub's CPU.
+On like hosts that suggested a cost of 4 to 8% of the hub's CPU. Runs that alternated on one host do not bear it out. They are all below, in their order, at full size, and every balance was exact.
 
-unlisted-23: the manual's row for `restart-storm.toml` came from a build with a patch that never landed. It now has one run of 2db5a4c1, which failed its splicing p99 with 1,266 ms. A run of 0415f1d5 failed it too, with 1,261 ms.
-0.4.0 has passed that file once. We have not found what makes the difference.
+| Workload | Commit | Cores' wait for their host | CPU per payment | p99 clear / splicing | Peak memory |
+| --- | --- | --- | --- | --- | --- |
+| `rush.toml --hub-cores 6` | 7a9505e0 | 158 s | 605 us | 833 / 836 ms | 4,198 MB |
+| | 3a7a5266 | 8 s | 583 us | 741 / 752 ms | 4,697 MB |
+| | 7a9505e0 | 10 s | 596 us | 761 / 767 ms | 4,341 MB |
+| | 3a7a5266 | 7 s | 583 us | 745 / 769 ms | 4,513 MB |
+| | 7a9505e0 | 1 s | 580 us | 732 / 730 ms | 4,287 MB |
+| | 3a7a5266 | 2 s | 576 us | 732 / 754 ms | 4,325 MB |
+| `restart-storm.toml --hub-cores 6` | 7a9505e0 | 91 s | 940 us | 764 / **1,183 ms** | 3,645 MB |
+| | 3a7a5266 | 11 s | 906 us | 644 / 730 ms | 3,351 MB |
+| | 7a9505e0 | 28 s | 950 us | 648 / 692 ms | 3,238 MB |
+| | 3a7a5266 | 32 s | 992 us | 652 / 733 ms | 3,684 MB |
+| `slow-disk.toml --hub-cores 8` | 7a9505e0 | 14 s | 630 us | 940 / 998 ms | 4,719 MB |
+| | 7607bddd | 41 s | 623 us | 1,001 / 1,052 ms | 4,915 MB |
+
+Only the bold figure is over its file's limit. After the power cut of `slow-disk.toml`, 0.4.0 converged in 18.6 s and 53 payments failed, and 7607bddd converged in 13.6 s with none.
+One more run of 7607bddd, whose cores waited 1,584 s for their host, also passed. But it took 27.8 s to converge, and 36,506 payers gave up.
+`three-candidates.toml --scale 0.01` passed at 7607bddd, with 265 us for a payment and a splicing p99 of 680 ms.
+
+unlisted-23: the manual's row for `restart-storm.toml` came from a build with a patch that never landed. Single runs of 2db5a4c1 and 0415f1d5 then failed its splicing p99, with 1,266 and 1,261 ms, the first with a wait of only 23 s.
+We took that for a regression, until the runs above showed 0.4.0 missing the limit too. [Its file](bugs/unlisted-23-late-payments-in-the-restart-storm.md) has the trace.
