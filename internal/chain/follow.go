@@ -46,10 +46,13 @@ func (c *Client) follow(ctx context.Context) error {
 		poll = c.greet
 	}
 	active, _ := c.rpc.current()
+	began := time.Now()
 	if err := poll(ctx); err != nil {
 		if !errors.Is(err, context.Canceled) {
 			c.lookout.Failed(err)
-			c.rpc.leave(active, c.tip.Height)
+			if !c.rpc.returnedSince(active, began) {
+				c.rpc.leave(active, c.tip.Height)
+			}
 		}
 		return c.again(err)
 	}

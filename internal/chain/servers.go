@@ -41,6 +41,8 @@ type server struct {
 	info *chainInfo
 	// failed is when it last failed a call that the node needed, which inspection may not show.
 	failed time.Time
+	// returned is when it last began to answer inspections.
+	returned time.Time
 	// refused is the last of its tips that failed our checks.
 	refused chainhash.Hash
 	// wanted has it inspected out of turn.
@@ -153,6 +155,13 @@ func (s *servers) leave(failed *server, height int32) {
 	}
 }
 
+// returnedSince reports whether a server has come back since a call began, whose failure then says nothing about it.
+func (s *servers) returnedSince(one *server, began time.Time) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return one.returned.After(began)
+}
+
 // inspectAll is for when what the servers last said is unknown or old: at a start, after a suspension, and at a failure.
 func (s *servers) inspectAll() {
 	for _, one := range s.all {
@@ -248,6 +257,9 @@ func (s *servers) inspect(ctx context.Context, one *server, genesis chainhash.Ha
 	defer s.mu.Unlock()
 	if err == nil && one.refused != (chainhash.Hash{}) && info.BestBlockHash == one.refused {
 		info, err = nil, errRefusedTip
+	}
+	if one.info == nil && info != nil {
+		one.returned = time.Now()
 	}
 	one.info = info
 	for _, other := range s.all {
