@@ -244,7 +244,7 @@ func (t *turn) gather(q quote, surplus ln.Sat) funds {
 				if t.doubted() > 0 { // It can then drop the coins that it has.
 					need.Least = min(need.Least, max(1, t.leastFee(q, 0)))
 				}
-			} else if t.doubted() > 0 || t.opensWindows(q) { // Any coin may lift it to the true market, or lift its ceiling.
+			} else if t.doubted() > 0 || t.canWait(q) { // Any coin may lift it to the true market, or lift its ceiling.
 				need.Least = 1
 			}
 			t.lack(q.id.Purse, need)

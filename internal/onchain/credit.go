@@ -60,7 +60,7 @@ func (t *turn) stakeCredit(h *HTLC) ln.Sat {
 
 // earnedCredit is for a child whose claims have no deadline yet to lift it. It is twice what a run's blocks have passed over.
 func (t *turn) earnedCredit(q quote) ln.Sat {
-	if last := t.state.Bids[q.id]; t.opensWindows(q) && t.missed(last, claimGap) {
+	if last := t.state.Bids[q.id]; t.canWait(q) && t.missed(last, claimGap) {
 		return 2 * last.Fee
 	}
 	return 0

@@ -37,12 +37,14 @@ func (c *Closer) UnclaimedOnOurs(height int32) (count int, running bool) {
 	return count, running
 }
 
-// opensWindows reports whether a phone's transaction is a child that can wait, since its claims have no deadline until it is mined.
-func (t *turn) opensWindows(q quote) bool { return t.MaySleep && q.follows > 0 && !q.lastRun }
+// canWait reports whether a phone's transaction is a child that loses nothing by a delay, and whose coins some claim may need.
+func (t *turn) canWait(q quote) bool {
+	return t.MaySleep && q.id.Purse.Use == forAnchor && !q.lastRun && q.follows+t.Sharers.Weight > 0
+}
 
 // yields reports whether such a child leaves its coins to a claim that cannot wait. One that is out keeps them while they pay for both.
 func (t *turn) yields(q quote) bool {
-	if !t.opensWindows(q) || !t.Sharers.Running {
+	if !t.canWait(q) || !t.Sharers.Running {
 		return false
 	}
 	all := q.tx(q.weightWith(1) + q.follows + t.Sharers.Weight)
@@ -52,7 +54,7 @@ func (t *turn) yields(q quote) bool {
 // keptBack is what a transaction wants besides its own fee.
 func (t *turn) keptBack(q quote, coins int) ln.Sat {
 	rate := t.onCredit(q, q.tx(q.weightWith(coins)), false)
-	if t.opensWindows(q) {
+	if t.canWait(q) {
 		rate = max(rate, t.FeeRate)
 	}
 	return rate.Fee(q.follows + t.Sharers.Weight)
@@ -79,11 +81,11 @@ func (c *Closer) AwaitsServer() bool { return c.awaitsServer }
 // A child that stays under the market is worse than none: if the peer has the commitment mined, the child follows by itself, and its
 // fee is gone. An estimate at which no claim could be paid changes nothing.
 func (t *turn) holdsBack(q quote, f funds) bool {
-	if t.unheard() && (t.opensWindows(q) || t.JustStarted && !q.lastRun) {
+	if t.unheard() && (t.canWait(q) || t.JustStarted && !q.lastRun) {
 		t.awaitsServer = true
 		return true
 	}
-	if !t.opensWindows(q) {
+	if !t.canWait(q) {
 		return false
 	}
 	shared := t.sharedRate(q, f)
@@ -94,9 +96,9 @@ func (t *turn) holdsBack(q quote, f funds) bool {
 func (t *turn) ceiling(q quote, f funds) ln.FeeRate {
 	shared, last := t.sharedRate(q, f), t.state.Bids[q.id]
 	switch {
-	case t.opensWindows(q) && t.doubted() > 0 && t.seconded() > 0 && !t.passedOver(1): // The lower estimate gets its try first.
+	case t.canWait(q) && t.doubted() > 0 && t.seconded() > 0 && !t.passedOver(1): // The lower estimate gets its try first.
 		return t.seconded()
-	case t.opensWindows(q):
+	case t.canWait(q):
 		return shared
 	case t.doubted() == 0 || t.Sharers.Weight == 0 || q.lastRun:
 		return 0

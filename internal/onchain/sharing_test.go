@@ -52,3 +52,22 @@ func TestAChildWaitsUntilEveryServerHasBeenHeard(t *testing.T) {
 		})
 	}
 }
+
+func TestTheChildForAPaymentOfOursLeavesTheCoinThatAnotherChannelNeeds(t *testing.T) {
+	for name, others := range map[string]Sharers{"alone": {}, "beside a claim": {Weight: ClaimsWeight(1), Running: true}} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(t)
+			phone := w.alice
+			phone.free, phone.maySleep, phone.sharers = nil, true, others
+			phone.receive(52_000)
+			w.mine(1)
+			phone.offer(2_000_000, 1)
+			s := phone.latest()
+			s.HTLCs[0].Own = true
+			w.chain.SetFeeRate(ln.SatPerVByte(100))
+			phone.start(s)
+			phone.act()
+			require.Equal(t, !others.Running, phone.sentAChild())
+		})
+	}
+}

@@ -73,6 +73,7 @@ type node struct {
 	lostForwards    []ln.Preimage
 	keepsReserve    bool
 	maySleep        bool
+	sharers         Sharers
 	estimate        ln.FeeRate // zero for the market's
 	dearest         ln.FeeRate
 	shownTip        int32
@@ -176,7 +177,7 @@ func (n *node) sync() {
 }
 
 func (n *node) act() Result {
-	r := n.closer.Act(View{Height: n.cursor.Height, Tip: cmp.Or(n.shownTip, n.height()), Announced: n.announced, FeeRate: cmp.Or(n.estimate, n.chain.FeeRate()), Dearest: n.dearest, Caveats: n.caveats, Now: n.now, Hold: n.hold, KeepsReserve: n.keepsReserve, MaySleep: n.maySleep})
+	r := n.closer.Act(View{Height: n.cursor.Height, Tip: cmp.Or(n.shownTip, n.height()), Announced: n.announced, FeeRate: cmp.Or(n.estimate, n.chain.FeeRate()), Dearest: n.dearest, Caveats: n.caveats, Now: n.now, Hold: n.hold, KeepsReserve: n.keepsReserve, MaySleep: n.maySleep, Sharers: n.sharers})
 	n.younger = append(n.younger, r.Younger...)
 	n.status = r.Status
 	if r.State != nil {

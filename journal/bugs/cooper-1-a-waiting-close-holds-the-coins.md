@@ -11,6 +11,8 @@ This also ends cooper-2, cooper-3 and cooper-4. The model that attacked [the fix
 
 The search counts because a liar could also show a new block and leave the commitment out of it.
 
+**Sibling.** The child of a close that had no payment to claim could still spend another channel's coin. It now keeps to the same rules (`TestTheChildForAPaymentOfOursLeavesTheCoinThatAnotherChannelNeeds`).
+
 **Tests.** `TestACloseThatWaitsGivesItsCoinsToAnothersClaim`, `TestAChildThatMustWaitPaysNothingForAnUnminedSplice`, `TestAChildWaitsUntilEveryServerHasBeenHeard` and `TestASlowServersSearchIsKnownToBeMissing`.
 `TestAClaimSpendsNoCoinInTheFirstSecondsOfARunWhileAServerIsUnheard` covers the wait of a claim.
 The property test found cooper-1 and cooper-4 too, once its hubs could pay for a waiting commitment. It now also begins runs at an old tip.
