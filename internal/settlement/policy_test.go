@@ -102,6 +102,23 @@ func TestAnEarlyBumpPastTheBudgetCostsNoMemberItsPlace(t *testing.T) {
 	h.Must(tx.FeeRate == accepted || tx.HubFee > 4_900, "the last that was accepted is made as far as the budget goes", accepted, tx)
 }
 
+func TestADraftThatOutgrowsAnEarlyBumpPaysWhatTheBudgetAllows(t *testing.T) {
+	h := newHarbor(t, 1, rig.Options{})
+	p := h.phones[0]
+	h.Fund([]*rig.Node{p.Node}, rig.Coin, rig.Coin, rig.Coin, rig.Coin)
+	p.Request(3*rig.Coin, op.SpliceAuto) // four coins, where the hub expects one
+	h.Run()
+	p.Out.Hold()
+	h.hub.Call(&op.Settle{Key: h.Key(), FeeBudget: 5_000})
+	h.Advance(brief)
+	h.bump(3*market, 0)
+	h.Heal()
+	h.Advance(brief)
+	h.released(1)
+	tx := h.last().Released[0]
+	h.Must(tx.FeeRate < 3*market && tx.HubFee > 4_900 && tx.HubFee <= 5_000, "the bump is made as far as the budget goes", tx)
+}
+
 func TestSplicesThatThePolicyRefuses(t *testing.T) {
 	for _, mode := range []op.SpliceMode{op.SpliceAuto, op.SpliceNow} {
 		h := newHarbor(t, 4, rig.Options{Accept: channel.Acceptance{MinCapacity: rig.Capacity - 100_000, MaxCapacity: rig.Capacity + 100_000}})

@@ -10,3 +10,5 @@ Withdrawals and first payments were then refused for a day. No release had eithe
 **Wrong first.** To spare those letters, the first fix kept the shards' peaks and only replaced them after a move. That ended auction-7, with more code than there is now, and left gleaner-3.
 
 **Tests.** `TestMovesLeaveTheReserveAsItWas` and `TestMoneyThatVisitsEachShardInTurnCountsOnce`. **Cost.** A letter in each block from each shard that has HTLCs or a routing peer.
+
+**Seen to fail,** by a later model. With the shards' peaks added up again, the test of gleaner-3 finds 1,130,000 sat kept, where it allows 480,000.

@@ -18,3 +18,5 @@ The first version also named a channel's rows on the shelf by the start of its i
 **Limits.** The backup is sealed by us, so a peer cannot make a channel up. It can shelve 131,072 rows for each that was funded, for 2,016 blocks after that backup first came back.
 
 **Test.** `TestARestoredHubCollectsAForwardWhosePayeeHasClosedAYoungerChannel`. **Cost.** One small message for each such channel on each connection. Both ends need this release.
+
+**Seen to fail,** by a later model. Each of the three tests leaves its payment uncollected without its own part of the fix: the question, the stand-in, or the rows' names.

@@ -13,3 +13,5 @@ A receipt of a younger channel fits any larger amount, so a tagged one is also t
 **Wrong first.** With the bound alone the hub stayed up, but the script mined to the expiry before the search was over. The test of the amount alone would bound nothing when the amounts are equal.
 
 **Test.** `TestClosesThatSeekTheirPreimagesShareAStepsWork`. **Cost.** If all of 50,000 payouts fit, a close still takes about 0.1 s. A new leader still begins it again.
+
+**Seen to fail,** by a later model. Those two tests fail without the bound and without the tag. Both passed when each close had the whole bound to itself, when none had a least share, and when amounts were ignored. `TestManyClosesShareOneBoundAndNoneIsStarved` and `TestACloseBuildsNoScriptForAPayoutThatFitsNoOutput` were added, and fail then.

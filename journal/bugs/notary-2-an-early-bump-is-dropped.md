@@ -8,3 +8,5 @@
 To refuse every early bump as `busy` would have been simpler, and would have held up an operator for as long as a phone sleeps.
 
 **Test.** `TestAnEarlyBumpPastTheBudgetCostsNoMemberItsPlace`, which used to assert the drop. **Cost.** None.
+
+**Seen to fail,** by a later model. That test fails without the estimate. But it passed when a draft over the budget went back to the first rate, since its draft never outgrows the estimate. `TestADraftThatOutgrowsAnEarlyBumpPaysWhatTheBudgetAllows` was added, and fails then.

@@ -7,3 +7,5 @@
 **Fix** (`splicing/hubsession.go`). `settlement_notice` says when a purchase is behind, and the member treats that as any other hindrance.
 
 **Test.** `TestAPurchaseBehindTheHubsOwnRequestSaysSoAndEnds`. **Cost.** An optional record, which a phone of 0.4.0 ignores.
+
+**Seen to fail,** by a later model, if the hub does not send the record or the member ignores it. The test did not look at the hub's listing. It now does, and fails without that part of the fix too.

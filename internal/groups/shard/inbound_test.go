@@ -112,6 +112,7 @@ func TestAPurchaseBehindTheHubsOwnRequestSaysSoAndEnds(t *testing.T) {
 		m.buy(inbound, inboundPrice)
 		m.Mine(100)
 		m.Must(m.payer.Splice().Status == op.SpliceQueued && m.payer.Splice().Reason != "", "it waits, and says so", m.payer.Splice())
+		rig.Equal(m.World, "the reason in the hub's listing", m.payer.Far.View().PeerSplice.LeftOut, m.payer.Splice().Reason)
 		if cancelled {
 			rig.Ask[op.Splice](m.hub, &op.CancelSplice{Channel: m.payer.Far.Alias})
 			m.Run()
