@@ -13,5 +13,10 @@
 
 **Test.** `TestTheExactCountCanFail`. The rule on unspent outputs found [a payment that a restored phone left in a close](receipt-1-holes-in-the-receipts.md#closes-with-no-balance). The new corner `seed-hub` restores a hub from its seed, and found [seed-retry-1](seed-retry-1-a-paid-invoice-read-failed.md).
 
-**Still open.** No peer cheats a stale hub. [Another entry](checks-6-repeats-and-overrides.md) has checks-5, 6, 9 and 10.
+**Cheats against a stale hub** (checks-2) are played by the corner `stale-cheats`, in `TestAStaleHubPunishesWhatItsBackupCan`. The hub must punish whatever was revoked before its backup.
+Of a later commitment it must sweep its own balance, and unlisted-2 excuses only that commitment's other outputs.
+The first scene was wrong. In seed 5 a reorg put a splice that the hub had forgotten in the place of the cheat, whose peer had left for good, so that nobody could close the channel. This corner's miners now pick no such rival after the restore.
+
+**Still open.** For the same reason no peer loses its disk or begins to lie once the hub is stale, and only a peer with one channel cheats it. A keysend that is repeated after `recover` may still fail, since it has no date by which to know it for a repeat.
+[Another entry](checks-6-repeats-and-overrides.md) has checks-5, 6, 9 and 10.
 Of checks-7, a payee's loss of an HTLC of up to 3,000 sat to its payer is still excused, within 100,000 sat for a channel. That limit is not checked for forwards once fees have spiked.

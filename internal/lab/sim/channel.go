@@ -71,6 +71,8 @@ type end struct {
 	expensiveFor int
 	// secrets is the most revocations that can have reached it.
 	secrets uint64
+	// remoteInBackup is the number of its peer's commitment in the hub's full backup.
+	remoteInBackup uint64
 	// revoked counts the revocations that it has sent, and numbers gives each commitment that it has held.
 	revoked uint64
 	numbers map[chainhash.Hash]uint64

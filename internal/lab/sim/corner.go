@@ -23,6 +23,8 @@ type corner struct {
 	absent bool
 	// seedOnly restores that hub from its seed, in place of a backup.
 	seedOnly bool
+	// cheats has peers publish revoked commitments against a hub that has just been restored.
+	cheats bool
 	// small keeps a volley's payments near the price of a claim.
 	small bool
 	// newcomers has phones buy channels for their first payments.
@@ -84,6 +86,7 @@ var namedCorners = []corner{
 	{name: "lost-closes", lostCloses: true, often: []string{"disconnect"}},
 	{name: "public-channels", public: true, often: []string{"opens", "splices", "crash", "disconnect", "clock-jump"}},
 	{name: "seed-hub", long: true, absent: true, seedOnly: true, often: []string{"hub-rollback", "hub-rollback", "hub-rollback", "hub-rollback"}},
+	{name: "stale-cheats", cheats: true, often: []string{"hub-rollback", "hub-rollback", "hub-rollback"}},
 	{name: "stale-deadlines", long: true, absent: true, often: []string{"hub-rollback", "hub-rollback", "hub-rollback", "hub-rollback"}},
 }
 

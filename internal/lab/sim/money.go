@@ -186,6 +186,9 @@ func (c *channel) chargeClose(due map[*node]ln.Msat) {
 	cheat := c.cheat()
 	if cheat != nil {
 		c.count("penalties")
+		if cheat.other().stale && !cheat.cheatedPastBackup() {
+			c.count("penalties of stale nodes")
+		}
 	}
 	// What an end may leave unclaimed has a limit in sum, to which its anchors add.
 	left := map[*node]ln.Msat{}
@@ -215,6 +218,8 @@ func (c *channel) chargeClose(due map[*node]ln.Msat) {
 		case !c.chain.Output(wire.OutPoint{Hash: id, Index: uint32(i)}).Unspent:
 		case f == c.first && amount == c.proposal.Push.Sat() && c.fundedLate():
 			due[c.ends[1].node] -= c.proposal.Push
+		case cheat != nil && cheat.cheatedPastBackup() && amount != cheat.victimsBalance():
+			c.count("outputs left: unlisted-2, revoked after the backup")
 		case c.sound() || cheat != nil:
 			c.fail("output %d of %v, which closed %v, holds %d sat that nobody has claimed", i, id, c, amount)
 		}

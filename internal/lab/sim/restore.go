@@ -62,6 +62,7 @@ func (w *world) backUpAndRollBack() {
 	for _, m := range hub.machines {
 		backups = append(backups, m.copyDisk())
 	}
+	w.noteBackup()
 	w.burdenLostState()
 	rollBack := func() {
 		if !w.storming || w.anyUnsound() || slices.ContainsFunc(hub.machines, func(m *machine) bool { return !m.whole() }) {
@@ -79,6 +80,7 @@ func (w *world) backUpAndRollBack() {
 		}
 		w.keepPeersAway()
 		hub.turnStale()
+		w.cheatStaleHub()
 		hub.override()
 	}
 	w.after(w.upTo(10*time.Second), func() {

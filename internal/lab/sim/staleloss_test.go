@@ -38,3 +38,8 @@ func TestAHubThatIsRestoredFromItsSeedKeepsThePromises(t *testing.T) {
 	})
 	require.True(t, restored > 0 || seeds < 8, "the corner still reaches a restore")
 }
+
+func TestAStaleHubPunishesWhatItsBackupCan(t *testing.T) {
+	t.Parallel()
+	playCorners(t, map[string][]string{"stale-cheats": {"penalties of stale nodes", "outputs left: unlisted-2, revoked after the backup"}})
+}

@@ -211,10 +211,15 @@ func (p *payment) refunded() bool { return p.answer != nil }
 func (e *end) publishRevoked() bool {
 	// Only a revocation that the victim has stored counts. Until then the commitment is as good as the next.
 	victim := e.other().stored
+	return victim != nil && e.publishBefore(victim.Channel.RemoteNumber)
+}
+
+// publishBefore does so with a commitment that had to be revoked before the one of that number could be signed.
+func (e *end) publishBefore(number uint64) bool {
 	tx := pick(e.world, where(e.old, func(tx *wire.MsgTx) bool {
 		at := tx.TxIn[0].PreviousOutPoint
 		r, _ := e.chain.Lookup(at.Hash)
-		return victim != nil && e.numbers[tx.TxHash()]+1 < victim.Channel.RemoteNumber && (r.InMempool || e.chain.Output(at).Unspent)
+		return e.numbers[tx.TxHash()]+1 < number && (r.InMempool || e.chain.Output(at).Unspent)
 	})...)
 	if tx == nil || e.chain.Force(tx) != nil {
 		return false

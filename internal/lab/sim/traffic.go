@@ -282,6 +282,9 @@ func (w *world) holdFundings() {
 
 // rival returns any splice of any channel that was ever broadcast and is not in a block, or nil.
 func (w *world) rival() *wire.MsgTx {
+	if w.corner.cheats && w.hub.amnesiac {
+		return nil // If one beat a vanished cheat's commitment, nobody could close the channel.
+	}
 	var rivals []*wire.MsgTx
 	for _, c := range w.channels {
 		if e := c.endOf(w.hub); e.stored != nil {
