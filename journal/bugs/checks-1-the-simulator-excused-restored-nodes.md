@@ -19,4 +19,4 @@ The first scene was wrong. In seed 5 a reorg put a splice that the hub had forgo
 
 **Still open.** For the same reason no peer loses its disk or begins to lie once the hub is stale, and only a peer with one channel cheats it. A keysend that is repeated after `recover` may still fail, since it has no date by which to know it for a repeat.
 [Another entry](checks-6-repeats-and-overrides.md) has checks-5, 6, 9 and 10.
-Of checks-7, a payee's loss of an HTLC of up to 3,000 sat to its payer is still excused, within 100,000 sat for a channel. That limit is not checked for forwards once fees have spiked.
+[A third](checks-3-checks-that-had-been-loosened.md) has the rest of checks-7.

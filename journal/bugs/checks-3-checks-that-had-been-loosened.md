@@ -22,4 +22,8 @@ So does that of heirs-2, on hosts with no freshness mark. Five more names in the
 
 A hub that had missed any 18 blocks was excused any forward. It no longer is if it ran for the incoming HTLC's last 18, and had an unhindered stretch before them in which to decide the outgoing one.
 
-The other excuses stand. Those for small amounts are fixed sums where they should follow the market, and the limit of 100,000 sat a channel is not checked after a spike. Changing them needs sweeps of thousands of seeds, which were not run.
+A payee was excused any HTLC of up to 3,000 sat. That must now also have been dust, or too small to claim in some block of its life (`wasSmall`).
+A spike used to lift the limit of 100,000 sat a channel. It now holds for the forwards that were small when the hub took them, as the manual says. These two rules were tried on only about 200 seeds, and no removed fix has been seen to break them.
+
+The excuses for absence, censorship, fees and low estimates stay, since they are the limits of [the promise itself](../../docs/exposure.md), and each is worked out from the chain for one HTLC.
+Two sums are still fixed where they should follow the market: 12,000 sat for a forward that was claimed late, and 3,000 sat for a stale hub's. They were not reached.

@@ -36,7 +36,7 @@ const (
 // payeeExcuse says why the receiver of an HTLC, which had the preimage from a height on, did not get the money.
 func (l leg) payeeExcuse(preimageAt int32) excuse {
 	switch {
-	case l.amount.Sat() <= uneconomic:
+	case l.amount.Sat() <= uneconomic && l.wasSmall():
 		return tooSmall
 	case l.payee().node.wasGone:
 		return wasAway
@@ -44,6 +44,12 @@ func (l leg) payeeExcuse(preimageAt int32) excuse {
 		return l.windowedExcuse(preimageAt)
 	}
 	return l.plainExcuse(preimageAt)
+}
+
+// wasSmall reports whether an HTLC was dust, or its claim would have cost over half of it in some block of its life.
+func (l leg) wasSmall() bool {
+	dear := func(h int32) bool { return l.payee().node.priceAt(h).Fee(claimWeight) > l.amount.Sat()/2 }
+	return l.amount.Sat() < l.payer.proposal.DustLimit || countBlocks(l.payer.byHash[l.hash].height, l.deadline(), dear) > 0
 }
 
 // plainExcuse looks at the HTLC's last 18 blocks, in which a close and a claim must be mined. A third may be lost.

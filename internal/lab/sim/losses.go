@@ -37,7 +37,8 @@ func (w *world) checkLosses() {
 			w.fail("the hub paid %d msat for %v, whose payer's HTLC was %s, and exports a loss of %d", out.amount, p, in.fate, lost)
 		}
 		// The limit goes by the market when each payment was taken.
-		if why == wasAway || why == heldUp || w.hub.amnesiac || countBlocks(p.height, in.deadline(), w.hub.spiked) > 0 {
+		takenAsSmall := w.hub.estimated[p.height].low.Fee(claimWeight) > out.amount.Sat()/2
+		if why == wasAway || why == heldUp || w.hub.amnesiac || !takenAsSmall && countBlocks(p.height, in.deadline(), w.hub.spiked) > 0 {
 			continue
 		}
 		c := p.from.channel
