@@ -11,7 +11,7 @@
 | A move's target holds letters until the cut | `TestEachPartyFailsAtEveryTurnOfAMove`, and 19 of the 40 seeds of `TestMovesUnderCrashesAndABadNetwork` |
 | Stubs are stored in full | 8 of those seeds |
 | A merge needs both shards at one block | `TestShardsRowsMergeOnlyAtTheSameBlockAndAfterTheSameRecoveries` |
-| The target continues the source's count of overrides | COUNT |
+| The target continues the source's count of overrides | **No test of the package did.** `TestASplitDoesNotEndTheDoubtOfAnOverride` was added, and fails |
 | The limit on strangers, or only its hub-wide sum | `TestManyStrangersTogetherStealNoMoreThanTheLimit` |
 | A forward's commitment is due 144 blocks before its timeout | `TestACommitmentThatIsOnTimeLetsTheTimeoutBeOnTime` |
 | A claim is urgent once its commitment is mined | `TestTheHeightsOfAnHTLC` |

@@ -326,3 +326,16 @@ func TestTwoSurveysAtOnceLeaveOneOwner(t *testing.T) {
 	require.Empty(t, h.groups[fresh].Ask(&move.GetMap{}).(*move.GroupMap).Map.Slots(fresh), "it has told the source that it has none")
 	require.Equal(t, source, h.settled(t).Map.Owner(leaver.slot(founding)))
 }
+
+func TestASplitDoesNotEndTheDoubtOfAnOverride(t *testing.T) {
+	h := newHub(1, 3)
+	h.override(h.groups[source], h.groups[source].Disk())
+	h.groups[source].Restart()
+	h.world.Advance(time.Minute)
+	h.doubted = 0
+	h.control().Call(split())
+	h.world.Advance(time.Minute)
+	require.Equal(t, fresh, h.owners[leaver])
+	require.Equal(t, h.owned(fresh), h.doubted, "the target doubts each actor that it loads")
+	h.settled(t)
+}
