@@ -71,7 +71,7 @@ func (h *host) Condition() splicing.Condition {
 	return splicing.Condition{
 		Status: c.Status(), Active: c.isOpen(), Gone: c.Gone(), Freshness: c.Guard.Freshness(),
 		Closing: c.Closing.Wanted, PeerShutDown: c.coop.PeerShutDown(),
-		ZeroConf: c.Opening.ZeroConf != nil, Unconfirmed: c.Opening.Unconfirmed(), Unpaid: c.Opening.Unpaid(),
+		ZeroConf: c.Opening.ZeroConf != nil, Unconfirmed: c.Opening.Unconfirmed(), Unpaid: c.Opening.Unpaid() || c.Opening.SeemsUnpaid(),
 	}
 }
 

@@ -60,12 +60,28 @@ func TestAbandonmentKeepsToTheBudget(t *testing.T) {
 	h.waiting(h.phones...)
 }
 
-func TestTheOperatorCanBumpAnAbandonmentPastItsBudget(t *testing.T) {
+func abandonedCheaply(t *testing.T) *harbor {
+	t.Helper()
 	h := newHarbor(t, 1, rig.Options{Fees: settlement.Fees{Budget: 1000}})
 	h.request(h.phones...)
 	h.phones[0].Out.HoldAt(lnwire.TypeTxSignatures)
 	h.settle(long)
 	h.Heal()
+	return h
+}
+
+func TestABumpOfAnAbandonmentLeavesWhatASpliceInKeeps(t *testing.T) {
+	h := abandonedCheaply(t)
+	w := h.hub.Wallet()
+	h.phones[0].Far.Request(w.Spendable+w.Pending-20_000, op.SpliceAuto)
+	h.Run()
+	call := h.hub.Call(&op.BumpTx{TxID: h.Chain.Mempool()[0], FeeRate: 40 * market})
+	h.Run()
+	rig.Equal(h.World, "code", rig.Answer[op.Error](h.World, call).Code, op.InsufficientFunds)
+}
+
+func TestTheOperatorCanBumpAnAbandonmentPastItsBudget(t *testing.T) {
+	h := abandonedCheaply(t)
 	h.Chain.SetFeeRate(8 * market)
 	h.Mine(3)
 	bump := &op.BumpTx{TxID: h.Chain.Mempool()[0]}

@@ -191,10 +191,17 @@ func (w *Wallet) raise(f *family, b *bill, targets []*published) (*raise, *op.Er
 	if err != nil || next.replaces != nil && w.sweepsOut(next.replaces) {
 		return next, err
 	}
-	if spare, earmarked := w.ForBumps(); spare < next.added {
-		return nil, op.Errorf(op.InsufficientFunds, "the bump needs %d sat of the %d sat kept for queued splices", next.added, earmarked)
+	if err := w.checkBump(next.added); err != nil {
+		return nil, err
 	}
 	return next, nil
+}
+
+func (w *Wallet) checkBump(added ln.Sat) *op.Error {
+	if spare, earmarked := w.ForBumps(); spare < added {
+		return op.Errorf(op.InsufficientFunds, "the bump needs %d sat of the %d sat kept for queued splices", added, earmarked)
+	}
+	return nil
 }
 
 // plan adds a child. Where none would relay it replaces a sweep, whose output must then wait for a block.

@@ -90,6 +90,10 @@ func (f *Refunder) bump(r *refund, rate ln.FeeRate, call *group.Call) {
 		return
 	}
 	if len(coins) > 0 && fee > r.Fee {
+		if err := w.checkBump(max(fee, feebump.Bid{Fee: r.Fee}.Outbid(r.weight(len(coins)))) - r.Fee); err != nil {
+			call.Reply(err)
+			return
+		}
 		r.ordered = true
 		f.renew(r, fee)
 		r.ordered = false

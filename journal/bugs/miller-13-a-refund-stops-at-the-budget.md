@@ -7,3 +7,5 @@
 **Fix** (`wallet/refund.go`). `bump` replaces a refund at the rate that it names, whatever the limit. That also serves the return of a splice-in's coins.
 
 **Test.** `TestTheOperatorCanBumpAnAbandonmentPastItsBudget`. **Cost.** None.
+
+**weaver-3.** The model that attacked this fix found that such a bump spent what a queued splice-in kept. It now has the check of every other bump: `TestABumpOfAnAbandonmentLeavesWhatASpliceInKeeps`.

@@ -62,7 +62,15 @@ func (sp *Splicer) Quote(r *op.RequestSplice) (*op.PriceSplice, *op.Error) {
 		return p, sp.checkPriced(r)
 	}
 	_, err := sp.admit(r, p)
-	return p, cmp.Or(err, sp.checkPriced(r))
+	return p, cmp.Or(err, sp.checkPaidFor(r), sp.checkPriced(r))
+}
+
+// checkPaidFor keeps a member's coins out of a channel that carries nothing, and that its hub is going to close.
+func (sp *Splicer) checkPaidFor(r *op.RequestSplice) *op.Error {
+	if r.Amount > 0 && sp.isMember() && sp.host.Condition().Unpaid && sp.commits.Paid().Ours == 0 {
+		return op.Errorf(op.Conflict, "channel %v has not been paid for, and the hub will close it unless an invoice with buy_channel does that", sp.host.Alias())
+	}
+	return nil
 }
 
 // checkPriced refuses an answer that would rest on the market's rate while that is unknown.
@@ -78,7 +86,7 @@ func (sp *Splicer) checkPriced(r *op.RequestSplice) *op.Error {
 func (sp *Splicer) Admit(r *op.RequestSplice) (*op.PriceSplice, *op.Error) {
 	p, _, err := sp.admitWithDefault(r)
 	p.At = sp.node.Now
-	return p, err
+	return p, cmp.Or(err, sp.checkPaidFor(r))
 }
 
 func (sp *Splicer) admitWithDefault(r *op.RequestSplice) (p *op.PriceSplice, fee ln.Sat, err *op.Error) {

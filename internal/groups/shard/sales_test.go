@@ -312,3 +312,14 @@ func TestASwapInPassesOverAChannelThatWasNeverPaidFor(t *testing.T) {
 		require.Equal(t, c.Local > 0, c.Queued > 0)
 	}
 }
+
+func TestNoSpliceInIsAdmittedToAChannelThatWasNeverPaidFor(t *testing.T) {
+	m := newMarket(t)
+	m.refuse(m.payer.Node, 1, firstAmount)
+	in := &op.QuoteSplice{Request: op.RequestSplice{Key: m.Key(), Channel: m.phone.Channels()[0].Alias, Amount: 100_000}}
+	for _, in.Admit = range []bool{false, true} {
+		rig.Equal(m.World, "code", rig.Ask[op.Error](m.phone, in).Code, op.Conflict)
+	}
+	m.succeeds(m.invoice(firstAmount))
+	rig.Ask[op.PriceSplice](m.phone, in)
+}
