@@ -102,6 +102,16 @@ func (c *Channel) Offering() bool {
 	return slices.ContainsFunc(c.commits.HTLCs(), func(h *commitments.HTLC) bool { return !h.Incoming })
 }
 
+// HeldByPeer adds up our HTLCs of a hash that the peer has neither claimed nor failed. The amount includes the fee that we keep of them.
+func (c *Channel) HeldByPeer(hash ln.Hash) (amount, kept ln.Msat) {
+	for _, h := range c.commits.HTLCs() {
+		if !h.Incoming && h.Hash == hash && h.Preimage == nil && h.Outcome() == nil {
+			amount, kept = amount+h.Amount+h.ExtraFee, kept+h.ExtraFee
+		}
+	}
+	return amount, kept
+}
+
 // PromisedFor returns for how many more blocks we have promised not to close the channel.
 func (o *opening) PromisedFor() int {
 	if z := o.ZeroConf; z == nil || z.Order == 0 || z.Owed > 0 {

@@ -35,7 +35,7 @@ func (sw *Switch) JudgeArrival(from ln.NodeID, m *lnwire.ArrivalOffer) (answer *
 	if sw.unable() != nil || inv != nil && inv.promised() {
 		return nil, 0
 	}
-	s, mixed := sw.peelArrival(m)
+	s, tags := sw.peelArrival(m)
 	if s == nil {
 		return answer, 0
 	}
@@ -47,10 +47,17 @@ func (sw *Switch) JudgeArrival(from ln.NodeID, m *lnwire.ArrivalOffer) (answer *
 		for _, p := range s.Parts {
 			answer.Failures = append(answer.Failures, onion.Fail(p.From.Secret, p.rejection()))
 		}
-	case mixed, len(s.Parts) > 1 && slices.ContainsFunc(s.Parts, func(p *part) bool { return p.Stated >= p.Total }):
-		// A hub cannot tell two payers' parts apart, and one of 0.4.0 even joins a whole payment to them. Either payer may try again.
+	case len(s.Parts) > 1 && slices.ContainsFunc(s.Parts, func(p *part) bool { return p.Stated >= p.Total }):
+		// A hub of 0.4.0 joins one payer's whole payment to another's parts. Either may try again.
 		for _, p := range s.Parts {
 			answer.Failures = append(answer.Failures, onion.Fail(p.From.Secret, onion.Failure{Code: onion.TemporaryNodeFailure, Cause: onion.CauseBusy}))
+		}
+	case slices.Min(tags) != slices.Max(tags): // The hub keeps the first payer's parts, and waits for the rest of them.
+		answer.Failures = make([][]byte, len(s.Parts))
+		for i, p := range s.Parts {
+			if tags[i] != tags[0] {
+				answer.Failures[i] = onion.Fail(p.From.Secret, p.timeout())
+			}
 		}
 	case s.complete() && inv.Preimage != nil:
 		answer.Preimage, inv.Owed = inv.Preimage, m.Push.Msat()
@@ -60,15 +67,15 @@ func (sw *Switch) JudgeArrival(from ln.NodeID, m *lnwire.ArrivalOffer) (answer *
 	return answer, kept
 }
 
-// peelArrival returns nil unless each part is a well-formed payment to us. mixed says that their tags differ.
-func (sw *Switch) peelArrival(m *lnwire.ArrivalOffer) (_ *set, mixed bool) {
+// peelArrival returns nil unless each part is a well-formed payment to us.
+func (sw *Switch) peelArrival(m *lnwire.ArrivalOffer) (_ *set, tags []onion.SetTag) {
 	if len(m.Parts) == 0 || len(m.Parts) > maxParts || m.Push == 0 {
-		return nil, false
+		return nil, nil
 	}
 	htlcs := make([]htlc.Incoming, len(m.Parts))
 	for i, p := range m.Parts {
 		if len(p.Onion) != lnwire.OnionSize && len(p.Onion) != lnwire.ShortOnionSize {
-			return nil, false
+			return nil, nil
 		}
 		htlcs[i] = htlc.Incoming{Hash: m.Hash, Onion: p.Onion}
 	}
@@ -78,15 +85,15 @@ func (sw *Switch) peelArrival(m *lnwire.ArrivalOffer) (_ *set, mixed bool) {
 	for i, p := range peeled {
 		expiry, payload := m.Parts[i].Expiry, p.payload
 		if p.code.Malformed() || p.layer.Next != nil || payload == nil || payload.Payment == nil || expiry < payload.Expiry {
-			return nil, false
+			return nil, nil
 		}
-		mixed = mixed || payload.Set != peeled[0].payload.Set
+		tags = append(tags, payload.Set)
 		s.Parts = append(s.Parts, &part{
 			From: upstream{Secret: p.layer.Secret}, Hash: m.Hash, Amount: payload.Amount, Stated: payload.Amount, Total: payload.Payment.Total,
 			Expiry: expiry, Secret: &payload.Payment.Secret, Height: uint32(sw.channels.Height()),
 		})
 	}
-	return s, mixed
+	return s, tags
 }
 
 // EndArrival takes the hub's word on an offer that JudgeArrival has accepted.

@@ -55,7 +55,7 @@ func (m *ArrivalOffer) layout(c *Coder) {
 // asks for the payment in HTLCs, over a new channel.
 type ArrivalAnswer struct {
 	ArrivalID
-	// Failures has the reason of an update_fail_htlc for each part.
+	// Failures has the reason of an update_fail_htlc for each part. It is empty for one that may go on waiting.
 	Failures [][]byte
 	Preimage *ln.Preimage
 	// Note is set if the result has come, and the push has not.

@@ -103,10 +103,8 @@ func (s *Seller) pursueArrival(o *order, f *firstPayment, e *channel.Channel) {
 	case a.answer.Preimage != nil:
 		a.phase, a.collectBy = reserving, s.shared.Now.Add(op.AdmittedFor)
 		s.checkFunds(o)
-	case len(a.answer.Failures) == f.parts && !slices.ContainsFunc(a.answer.Failures, func(reason []byte) bool { return len(reason) == 0 }):
-		for i, p := range s.takeParts(o, f.members()) {
-			s.htlcSwitch.Resolved(&p, htlc.Outcome{Reason: htlc.BoundReason(a.answer.Failures[i])})
-		}
+	case len(a.answer.Failures) == f.parts && slices.ContainsFunc(a.answer.Failures, func(reason []byte) bool { return len(reason) > 0 }):
+		s.failParts(o, f, a.answer.Failures)
 	default:
 		a.phase = declined
 	}

@@ -112,6 +112,9 @@ func (s *Seller) pursue(o *order, asks *int) {
 	if conn := s.shard.Conn(o.Peer); conn != nil {
 		s.refuseParts(o, channel.ErrShortDelta, func(p *orderPart) bool { return !s.shared.CoversDelta(conn.Init, &p.Offer) })
 	}
+	if o.Opened {
+		s.topUp(o)
+	}
 	f = o.complete()
 	if f == nil || s.chain.Blind() != "" {
 		o.hindered = time.Time{}

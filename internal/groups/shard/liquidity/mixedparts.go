@@ -1,0 +1,55 @@
+package liquidity
+
+import (
+	"slices"
+
+	"harborlane.example/spliced/internal/htlc"
+)
+
+// A hub cannot see whose parts it has joined. If they are two payers', the payee keeps the first one's and fails the
+// others. This file lets the rest of that payer's parts follow.
+
+// failParts fails those of a payment's parts for which the payee has given a reason.
+func (s *Seller) failParts(o *order, f *firstPayment, reasons [][]byte) {
+	var given [][]byte
+	member := f.members()
+	failed := s.takeParts(o, func(p *orderPart) bool {
+		if !member(p) {
+			return false
+		}
+		reason := reasons[0]
+		if reasons = reasons[1:]; len(reason) > 0 {
+			given = append(given, reason)
+		}
+		return len(reason) > 0
+	})
+	for i := range failed {
+		s.htlcSwitch.Resolved(&failed[i], htlc.Outcome{Reason: htlc.BoundReason(given[i])})
+	}
+}
+
+// topUp passes on one more part, with its share of the fee, if the order's channel holds less than the payment.
+func (s *Seller) topUp(o *order) {
+	for _, e := range s.shard.ChannelsOf(o.Peer) {
+		if !e.Opening.Unpaid() || e.Opening.ZeroConf.Order != o.ID || !e.Online() || s.shard.Parks(e.Alias) {
+			continue
+		}
+		i := slices.IndexFunc(o.Parts, func(p orderPart) bool {
+			held, _ := e.HeldByPeer(p.Hash)
+			return held > 0 && held+p.Amount <= o.Amount
+		})
+		if i < 0 {
+			return
+		}
+		p := o.Parts[i].Offer
+		held, kept := e.HeldByPeer(p.Hash)
+		fee := shareOf(max(0, e.Opening.ZeroConf.Owed-kept), p.Amount, o.Amount-held)
+		if fee == 0 || fee >= p.Amount {
+			return
+		}
+		s.takeParts(o, func(*orderPart) bool { i--; return i == -1 })
+		p.Channel, p.Amount, p.ExtraFee = e.Alias, p.Amount-fee, fee
+		s.htlcSwitch.Offer(&p)
+		return
+	}
+}
