@@ -13,4 +13,7 @@ as long for a core as it ran, 98,515 tries were `busy`, and the p99 was 13.6 s, 
 The four shared their cores, and so were starved alike, where the first run's were not. That run's figures were not kept, so it is not known which part was judged slow, nor whether the moves hurt. One guess from reading: a full
 queue on a link lengthens its round trip, and the judge excuses load only for the processor. A change without a run that shows it would be a guess too.
 
+**Given up,** after a third attempt. Three machines had a core each, shared with eight busy loops, for 5 minutes of `rush.toml` at `--scale 0.03 --load 2`. The hub waited ten times as long as it ran, 63,281 tries were `busy`,
+and a fifth of the payments failed. No machine called itself slow or took fewer leads, and the audit was exact. Without the loops, the peers' one core gave out long before the hub.
+
 **To go on.** Repeat it on an idle host, with two cores for each machine and `log_level = "debug"`, which logs the vitals. Replay those through `balance.Judge`.

@@ -30,6 +30,8 @@ A second model ran it 116 more times under the race detector, three at once on o
 So the cause is still unknown. By reading, a node says why it stops before its API closes, unless that API's own `accept` fails for good, when it says so just after. That leaves a signal, or a disk too full for the log.
 One such signal is now logged: see [the hangup](lead-a-hangup-ends-a-node-unsaid.md). It would have ended the test's own process too.
 
+A third attempt ran it 76 times without the race detector, six at once on two cores of a busy host. All passed, and we have **given up** on it.
+
 ## A fifth: `TestAHungDiskCostsItsMachineItsLeads`
 
 Its case of a read failed in 8 of 16 runs under the race detector, eight at once on two cores. The stacks of the reads that hung told why: on a slow host a compaction's comes first. The machine then hands over
