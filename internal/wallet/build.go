@@ -281,7 +281,7 @@ func (w *Wallet) Send(tx *wire.MsgTx, coins []Coin, patient bool) {
 
 func (w *Wallet) send(tx *wire.MsgTx, coins []Coin, o own) *published {
 	if o.Key != "" {
-		markWithdrawal(tx)
+		markWithdrawal(tx, o.Sweep)
 	}
 	w.SignBuilt(tx, coins)
 	o.Coins, o.Fee = coins, feeOf(tx, coins)

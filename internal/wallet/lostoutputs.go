@@ -52,16 +52,25 @@ func (o *lostOutput) mayFund() bool {
 // Like replaceable, it sets no relative lock.
 const withdrawalMark = 0xfe000000
 
-func markWithdrawal(tx *wire.MsgTx) {
-	if txscript.IsPayToWitnessScriptHash(tx.TxOut[0].PkScript) {
-		for _, in := range tx.TxIn {
+// sweepMark takes its place in a withdrawal of everything that also pays the anchor reserve, whose coins could pass for change.
+const sweepMark = withdrawalMark + 1
+
+func markWithdrawal(tx *wire.MsgTx, sweep bool) {
+	for _, in := range tx.TxIn {
+		if sweep && len(tx.TxOut) > 1 {
+			in.Sequence = sweepMark
+		} else if txscript.IsPayToWitnessScriptHash(tx.TxOut[0].PkScript) {
 			in.Sequence = withdrawalMark
 		}
 	}
 }
 
+func hasSequence(tx *wire.MsgTx, mark uint32) bool {
+	return !slices.ContainsFunc(tx.TxIn, func(in *wire.TxIn) bool { return in.Sequence != mark })
+}
+
 func isMarkedWithdrawal(tx *wire.MsgTx) bool {
-	return !slices.ContainsFunc(tx.TxIn, func(in *wire.TxIn) bool { return in.Sequence != withdrawalMark })
+	return hasSequence(tx, withdrawalMark) || hasSequence(tx, sweepMark)
 }
 
 func (w *Wallet) lostOutputs() []*lostOutput {
@@ -131,8 +140,10 @@ func (w *Wallet) followLost(b *chain.Block) (changed bool) {
 // A light phone is not shown that spend. It dials its peers, and so hears of such channels from them.
 func (w *Wallet) awaitsLostChannel() bool {
 	open := func(o *lostOutput) bool { return !o.Known && o.mayFund() && o.SpentAt == 0 }
-	return slices.ContainsFunc(w.lostOutputs(), open) && (w.History.Rollbacks > 0 || w.History.Proved != 0) && !chain.IsLight(w.source)
+	return slices.ContainsFunc(w.lostOutputs(), open) && w.knownStale() && !chain.IsLight(w.source)
 }
+
+func (w *Wallet) knownStale() bool { return w.History.Rollbacks > 0 || w.History.Proved != 0 }
 
 // checkNotRepeated takes a withdrawal whose key is unknown. A wallet is often restored from its seed only to be emptied, so that is let through.
 func (w *Wallet) checkNotRepeated(r *op.Withdraw) *op.Error {
@@ -144,6 +155,9 @@ func (w *Wallet) checkNotRepeated(r *op.Withdraw) *op.Error {
 			return op.Errorf(op.OutcomeUnknown, "a state that the node has lost paid %d sat to this address in %v, perhaps under this key; "+
 				"if this is another withdrawal, give it another amount or address", o.Amount, o.At.Hash)
 		}
+	}
+	if w.FromSeed || w.knownStale() { // An unread block may have it.
+		return w.checkCaughtUp()
 	}
 	return nil
 }

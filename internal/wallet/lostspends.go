@@ -156,7 +156,7 @@ func (w *Wallet) adoptedBumpAt(p *published) int32 {
 
 // maySweep reports whether a transaction leaves the wallet no more than its reserve, as a withdrawal of everything does.
 func (w *Wallet) maySweep(tx *wire.MsgTx) bool {
-	return !slices.ContainsFunc(tx.TxOut, func(out *wire.TxOut) bool {
+	return hasSequence(tx, sweepMark) || !slices.ContainsFunc(tx.TxOut, func(out *wire.TxOut) bool {
 		return w.scripts[string(out.PkScript)] != nil && ln.Sat(out.Value) > w.AnchorCoin() && (w.AnchorReserve == 0 || ln.Sat(out.Value)%reserveStep != 0)
 	})
 }

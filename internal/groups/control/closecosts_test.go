@@ -116,3 +116,39 @@ func TestMoneyThatVisitsEachShardInTurnCountsOnce(t *testing.T) {
 	require.Greater(t, kept, ln.Sat(parts*held))
 	require.Less(t, kept, ln.Sat(3*parts*held), "each forward has two HTLCs")
 }
+
+func TestARestoredHubRepeatsNoWithdrawalOfABlockThatItHasNotRead(t *testing.T) {
+	w := rig.New(t, 1)
+	hub := w.Node("hub", rig.Options{Hub: true})
+	w.Fund([]*rig.Node{hub}, rig.Coin, rig.Coin)
+	backup, request := hub.Backup(), op.Withdraw{Key: "once", Script: chaintest.Anyone, Amount: 100_000}
+	hub.Mute = true // No mempool has it.
+	rig.Ask[op.Withdrawn](hub, new(request))
+	w.Run()
+	lost := hub.Broadcast[len(hub.Broadcast)-1]
+	hub.RollBack(backup)
+	hub.Recover()
+	w.Run()
+	atBlock := hub.Call(new(request))
+	require.NoError(t, w.Chain.Force(lost))
+	w.Chain.Mine(w.Now())
+	w.Run()
+	require.Equal(t, op.Unavailable, rig.Answer[op.Error](w, atBlock).Code)
+	require.Equal(t, op.OutcomeUnknown, rig.Ask[op.Error](hub, new(request)).Code)
+}
+
+func TestARestoredHubKnowsAnOpeningThatEmptiedItsWallet(t *testing.T) {
+	w := rig.New(t, 1)
+	hub, phone := w.Node("hub", rig.Options{Hub: true}), w.Node("phone", rig.Options{})
+	w.Fund([]*rig.Node{hub}, rig.Coin)
+	w.Connect(phone, hub)
+	backup, request := hub.Backup(), op.Open{Key: "once", All: true, Channels: []op.NewChannel{{Peer: phone.ID, Push: 600_000_000}}}
+	first := hub.Call(new(request))
+	w.Run()
+	rig.Answer[op.Opened](w, first)
+	w.Mine(3)
+	hub.RollBack(backup)
+	hub.Recover()
+	w.Run()
+	require.Equal(t, op.OutcomeUnknown, rig.Ask[op.Error](hub, new(request)).Code)
+}

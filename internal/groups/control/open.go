@@ -1,6 +1,7 @@
 package control
 
 import (
+	"cmp"
 	"encoding/binary"
 	"fmt"
 	"maps"
@@ -97,10 +98,7 @@ func (c *control) open(r *op.Open, call *group.Call) {
 		return
 	}
 	sized, err := c.sizeOpen(*r)
-	if err == nil {
-		err = c.checkNotRepeated(&sized)
-	}
-	if err != nil {
+	if err := cmp.Or(c.checkNotRepeated(r), err); err != nil { // The lost state may have emptied the wallet.
 		call.Reply(err)
 		return
 	}
