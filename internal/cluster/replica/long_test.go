@@ -87,15 +87,16 @@ func TestASlowLeaderWhoseEveryRecordIsLongLosesItsLead(t *testing.T) {
 	c.allSettled()
 	leader := c.settled(0)[0].Leader
 	slow[leader].Store(true)
-	for n := range 20 { // They would take over two minutes to cross.
-		c.hosts[leader].Submit(shard(0), &group.Message{Body: &put{number(n), make([]byte, 1400<<10)}})
-		time.Sleep(20 * time.Millisecond)
-	}
-	other := c.hosts[(leader+1)%3]
-	eventually(t, "another machine leads", func() bool {
-		now, ok := other.Leader(shard(0))
+	replaced := func() bool {
+		now, ok := c.hosts[(leader+1)%3].Leader(shard(0))
 		return ok && now != leader
-	})
+	}
+	for n := range 20 { // They would take over two minutes to cross.
+		last := c.hosts[leader].Status()[0].Last
+		c.hosts[leader].Submit(shard(0), &group.Message{Body: &put{number(n), make([]byte, 1400<<10)}})
+		eventually(t, "it is a record of its own", func() bool { return replaced() || c.hosts[leader].Status()[0].Last > last })
+	}
+	eventually(t, "another machine leads", replaced)
 }
 
 func TestARunOfLongRecordsIsCommittedThoughEveryLinkIsSlow(t *testing.T) {
