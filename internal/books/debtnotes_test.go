@@ -174,3 +174,18 @@ func TestOpenBugARestoredHubForgetsAPushWhoseNoteNeverReachedThePhone(t *testing
 	a.restoreHub(backup)
 	openbugs.Expect(t, "push-1", a.delivered() == pushed, "the phone gets its payment", a.status())
 }
+
+// A push changes no commitment, so the payee's channel agrees with the old records, and is never stale.
+func TestOpenBugAnOverriddenHubIgnoresTheNoteOfAPush(t *testing.T) {
+	a := newArrival(t, rig.Options{}, rig.Options{})
+	backup := a.hub.Backup()
+	a.collect()
+	a.phone.Wire.Cut()
+	a.phone.Far.Out.Release()
+	a.hub.Override(backup)
+	show := a.keepShowing(func(*lnwire.DebtNote) {})
+	show()
+	a.hub.Recover()
+	show()
+	openbugs.Expect(t, "push-1", a.delivered() == pushed, "a phone with a note gets its payment", a.status())
+}

@@ -95,12 +95,14 @@ func TestTheFeesThatAnEmptiedShardLosesInAnOverrideAreExported(t *testing.T) {
 
 	h.hub.OverrideOne(h.hub.Groups[emptied], afterForward)
 	whole := export()
-	require.True(t, whole.Reconciled(), "%+v", whole)
+	require.Empty(t, unknownRows(t, h))
 
 	h.hub.OverrideOne(h.hub.Groups[emptied], beforeForward)
 	summary := export()
 	require.Equal(t, whole.Channels, summary.Channels, "no money is lost")
-	require.True(t, summary.Reconciled(), "%+v", summary)
+	rows := unknownRows(t, h)
+	require.Len(t, rows, 1)
+	require.Equal(t, rig.Policy.Fee(1_000_000), rows[0].Channels)
 }
 
 // unknownRows exports the hub, which must reconcile.

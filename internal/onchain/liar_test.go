@@ -251,8 +251,9 @@ func (n *node) takeChange() {
 }
 
 func TestCoinsThatPayTheMarketClaimAPaymentOnOurCommitmentBesideAnyServer(t *testing.T) {
-	for seed := range uint64(100) {
-		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+	for i := range uint64(200) {
+		seed, naps := i/2, i%2 == 1
+		t.Run(fmt.Sprint(seed, " naps ", naps), func(t *testing.T) {
 			r := rand.New(rand.NewPCG(seed, 1))
 			const amount, weightOfAll = 2_000_000, 3600
 			w, market := newWorld(t), ln.SatPerVByte(float64(20+r.IntN(150)))
@@ -272,9 +273,11 @@ func TestCoinsThatPayTheMarketClaimAPaymentOnOurCommitmentBesideAnyServer(t *tes
 					phone.hear(market, others())
 				}
 				w.mine(1)
-				phone.takeChange()
+				if phone.takeChange(); naps && w.windowed {
+					phone.nap(claimGap-1, market, market)
+				}
 			}
-			claimed := func(o output) bool { return o.Role == roleHTLC && o.SpentAt != 0 }
+			claimed := func(o output) bool { return o.Role == roleHTLC && o.SpentAt != 0 && o.SpentAt <= o.lastSafeBlock() }
 			require.True(t, slices.ContainsFunc(phone.closer.state.Outputs, claimed), "market %d, %d sat in %d coins", market, worth, coins)
 		})
 	}

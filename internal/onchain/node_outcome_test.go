@@ -49,14 +49,25 @@ func (n bookkeeper) AskShards(request any) (answers []any, err error) {
 // exported adds up a node's export by kind. It must reconcile.
 func (w *town) exported(e *rig.End) map[ledger.Kind]ln.Msat {
 	w.t.Helper()
-	sums := map[ledger.Kind]ln.Msat{}
+	sums, halves := w.exportedWithHalves(e)
+	require.Zero(w.t, halves, "every payment has both its halves")
+	return sums
+}
+
+// exportedWithHalves also adds up the payments of which an override has left only one half.
+func (w *town) exportedWithHalves(e *rig.End) (sums map[ledger.Kind]ln.Msat, halves ln.Msat) {
+	w.t.Helper()
+	sums = map[ledger.Kind]ln.Msat{}
 	summary, err := books.Export(bookkeeper{w.World, e.Node}, func(entry *ledger.Entry) error {
 		sums[entry.Kind] += entry.Amount - entry.PossibleLoss
+		if entry.Kind == ledger.Unknown && entry.Reference == "" {
+			halves += entry.Amount
+		}
 		return nil
 	})
 	require.NoError(w.t, err)
 	require.True(w.t, summary.Reconciled(), "%+v", summary)
-	return sums
+	return sums, halves
 }
 
 func TestAPaymentNotWorthTakingBackIsUnknownUntilTheChainDecides(t *testing.T) {

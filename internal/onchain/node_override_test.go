@@ -348,7 +348,12 @@ func TestAHubCollectsAForwardWhosePreimageOnlyThePayersShardHasLost(t *testing.T
 				t.Parallel()
 				w := newTown(t)
 				w.collectsLostPreimage(t, payer, beforeHTLC)
-				w.exported(w.payee.Far)
+				var lost ln.Msat
+				if beforeHTLC && (payer == "gone since" || payer == "not signing") { // Those seemed present, so no shard has kept the forward.
+					lost = stake.Msat() + rig.Policy.Fee(stake.Msat())
+				}
+				_, halves := w.exportedWithHalves(w.payee.Far)
+				require.Equal(t, -lost, halves)
 			})
 		}
 	}

@@ -9,7 +9,6 @@ import (
 
 	"harborlane.example/spliced/internal/lab/openbugs"
 	"harborlane.example/spliced/internal/lab/rig"
-	"harborlane.example/spliced/internal/ledger"
 	"harborlane.example/spliced/internal/lnwire"
 	"harborlane.example/spliced/internal/op"
 )
@@ -220,6 +219,7 @@ func TestACollectedForwardIsExportedThoughASecondOverrideHasLostItsEntry(t *test
 		f.Heal()
 		f.Advance(time.Minute)
 		f.Mine(400)
-		require.Greater(t, f.exported(f.payer.Far)[ledger.Unknown], stake.Msat())
+		_, halves := f.exportedWithHalves(f.payer.Far)
+		require.Equal(t, stake.Msat()+rig.Policy.Fee(stake.Msat()), halves)
 	})
 }

@@ -228,6 +228,7 @@ func (w *network) books(n *rig.Node) map[ledger.Kind]ln.Msat {
 	})
 	require.NoError(w.t, err)
 	require.True(w.t, summary.Reconciled(), "%+v", *summary)
+	require.Zero(w.t, sums[ledger.Unknown], "every payment has both its halves")
 	return sums
 }
 

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"harborlane.example/spliced/internal/codec"
+	"harborlane.example/spliced/internal/groups/group"
 	"harborlane.example/spliced/internal/groups/keyspace"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/op"
@@ -69,4 +70,19 @@ func (f *Feed) Flush() {
 		f.unflushed = false
 		f.env.Put(runningKey, f.record.Flatten((*running)(&f.forwards)))
 	}
+}
+
+// ForwardingFees reads a group's rows, and adds up the fees of all hours.
+func ForwardingFees(s group.Store) ln.Msat {
+	var latest running
+	if data := s.Get(runningKey); data != nil {
+		codec.StoredIn(data, &latest)
+	}
+	sum := latest.Fees
+	for _, row := range group.All[op.Forwards](s, []byte(keyspace.ForwardRows)) {
+		if !row.Hour.Equal(latest.Hour) {
+			sum += row.Fees
+		}
+	}
+	return sum
 }

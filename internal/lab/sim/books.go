@@ -50,12 +50,15 @@ func (n *node) export(write func(*ledger.Entry) error) (summary *books.Summary) 
 // checkExports holds each honest node's export to its balances, and a sound one's also to what it was given.
 func (w *world) checkExports() {
 	for _, n := range where(w.nodes, func(n *node) bool { return n.honest() && !n.gone }) {
-		var deposits ledger.Sums
+		var deposits, halves ledger.Sums
 		summary := n.export(func(e *ledger.Entry) error {
 			switch e.Kind {
 			case ledger.Unknown:
 				if n.sound() {
 					w.fail("%v exports %+v", n, *e)
+				}
+				if e.Reference == "" {
+					halves.Add(e.Sums)
 				}
 			case ledger.Deposit:
 				deposits.Add(e.Sums)
@@ -64,6 +67,9 @@ func (w *world) checkExports() {
 			}
 			return nil
 		})
+		if lossy := n == w.hub && w.corner.lossy && n.amnesiac; !lossy && halves.Channels != 0 {
+			w.fail("%v exports %d msat as halves of payments, though no shard has lost any", n, halves.Channels)
+		}
 		if !summary.Reconciled() || n.sound() && deposits.Amount != n.deposited.Msat() {
 			w.fail("%v was given %d sat, and exports deposits of %d msat and %+v", n, n.deposited, deposits.Amount, *summary)
 		}

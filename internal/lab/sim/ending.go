@@ -253,12 +253,12 @@ func (n *node) deposit(amount ln.Sat) {
 	n.deposited += amount
 }
 
-// heedAlarm does what the manual asks of a restored phone's user: the HTLCs of a commitment that it has forgotten need a coin.
+// heedAlarm does what the manual asks after a restore from the seed: the HTLCs of a commitment that a phone has forgotten need a coin.
 // It waits until every delayed output could have given the phone one.
 func (e *end) heedAlarm(alarm string) {
 	const longestDelay = 2016
 	n := e.node
-	if _, tx := e.current(); tx != nil && n.amnesiac && n.deposited == 0 && strings.Contains(alarm, "too few confirmed coins") &&
+	if _, tx := e.current(); tx != nil && n.birth > 0 && n.deposited == 0 && strings.Contains(alarm, "too few confirmed coins") &&
 		e.ownerOf(tx) == e && e.heightOf(tx) != 0 && e.chain.Tip().Height > e.heightOf(tx)+3*longestDelay {
 		e.count("restored phones given a coin")
 		n.deposit(20_000)

@@ -27,6 +27,8 @@ type network struct {
 	orders          []*outsidePayment
 	// mayRewind says that this run has that fault, and so none of the traffic that an override is allowed to lose.
 	mayRewind, rewinding bool
+	// lostFees is what the hourly totals have lost when sources were taken back to before their handover.
+	lostFees ln.Msat
 	// records counts those that have written a relay or a part's preimage. diesAt says after which of them the writer dies.
 	records int
 	diesAt  func(record int) bool

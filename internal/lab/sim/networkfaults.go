@@ -6,6 +6,7 @@ import (
 
 	"harborlane.example/spliced/internal/cluster/replica/core"
 	"harborlane.example/spliced/internal/cluster/store"
+	"harborlane.example/spliced/internal/groups/feed"
 	"harborlane.example/spliced/internal/groups/group"
 	"harborlane.example/spliced/internal/groups/keyspace"
 	"harborlane.example/spliced/internal/groups/shard"
@@ -93,6 +94,7 @@ func (w *network) overrideShard() {
 			w.splitOff(leaver)
 		}
 		earlier := w.cutOffShard(index, leaver, min(span, 200*ms), span)
+		earned := w.feesOf(index)
 		w.rewinding = true
 		w.after(span, func() {
 			w.rewinding = false
@@ -101,6 +103,7 @@ func (w *network) overrideShard() {
 					return
 				}
 				w.count("sources taken back to before their handover")
+				w.lostFees += w.feesOf(index) - earned
 			}
 			w.takeBack(index, earlier)
 		})
@@ -123,6 +126,11 @@ func (w *network) cutOffShard(index group.Index, leaver *node, unnoticed, span t
 		n.offline = max(n.offline, w.now+span+ms)
 	}
 	return rowsOf(store.NewDraft(&w.hub.histories[index].state))
+}
+
+// feesOf adds up a shard's hourly totals.
+func (w *network) feesOf(index group.Index) ln.Msat {
+	return feed.ForwardingFees(store.NewDraft(&w.hub.histories[index].state))
 }
 
 func (w *world) takeBack(index group.Index, earlier rows) {

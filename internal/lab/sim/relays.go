@@ -237,9 +237,16 @@ func (w *network) checkEnded(p *outsidePayment) {
 
 func (w *network) checkBooks() {
 	for _, n := range where(append(slices.Clip(w.phones), w.hub), (*node).sound) {
-		summary := n.export(func(*ledger.Entry) error { return nil })
-		if !summary.Reconciled() {
-			w.fail("%v exports %+v", n, *summary)
+		var unknown ln.Msat
+		summary := n.export(func(e *ledger.Entry) error {
+			if e.Kind == ledger.Unknown {
+				unknown += e.Channels
+			}
+			return nil
+		})
+		// Some of the lost fees may have been booked again, for peers that did not move.
+		if !summary.Reconciled() || unknown < 0 || unknown > w.lostFees {
+			w.fail("%v exports %+v, with %d msat unknown", n, *summary, unknown)
 		}
 	}
 }
