@@ -732,3 +732,40 @@ Two fixes were undone, those of paying ahead and of two clocks, and their new te
 
 The reader did not review new tests, or the fixes beyond what a verdict needed. It matched some successors by name alone, and did not check that they fail without their fixes.
 It may have missed a test that was both added to an older file and changed after 26666844. It ran the tests that it changed, the freshness property test, the certificate's test and the corners `seed-hub` and `stale-deadlines`, but not the scripts or the whole suite.
+
+### After d4d68c42
+
+A model that did not write the changes read them: every change to an existing test, and to the lab, from d4d68c42 to 587b2cef. It also read the later changes to test files that were added in that time. `check/` and the amended scripts are unchanged.
+**Seven tests and checks were looser than they had to be.** The reader made them strict again, and they pass.
+
+#### Looser than they had to be, and now strict again
+
+An export now has an `unknown` row for the payments of which an override has left one half. So it reconciles where it used to differ, and a check that asked only for that became looser, even with no change to its text. Its author had reported these as stricter.
+
+| Test | What it had lost |
+| --- | --- |
+| The simulator's `checkBooks` | It allowed any such amount. That must again lie between nothing and the fees that a moved shard has lost |
+| The simulator's `checkExports` | It allowed them to every restored node, and not only to the hub of `lossy-overrides` |
+| Every test of `onchain` and `payer` that exports after an override | Their helpers took such a row for a sound export. They now refuse it |
+| The successors of the expected failures of merge-1, relay-5 and override-6 | They did not say how much may be unknown. Each now has the exact amount |
+| `TestCoinsThatPayTheMarketClaimAPaymentOnOurCommitmentBesideAnyServer` | The phone's sleep between runs, and the claim's deadline, went when a fix was undone. Each seed now plays both ways |
+| `TestALightPhoneInBriefRunsLosesNothingBesideAnyServer` | It had 90 seeds in place of 120 |
+| The simulator's `heedAlarm` | It gave a coin to any restored phone, even one whose disk has its commitment. It now does so only after a restore from the seed |
+
+#### Looser, with a cause
+
+| Test | What changed | Verdict |
+| --- | --- | --- |
+| The rest of `heedAlarm` | Seed 2 of `small-claims` failed, and the workload gained a deposit | The old rule asked for more than 0.4.0's manual, which says that such a claim takes a coin. The alarm was true, and the claim must then be made. **But the node could do better:** with its disk, it would have paid for that claim with its anchor |
+| `TestAHighLiarLeavesMostOfAClaimsCoinForOtherCloses` | It was deleted with its fix, which lost claims | It would fail now: a lone close bids 99,706 sat of a coin of 100,000. That is within the 5% of auction-6. Its successors have two real closes, but none has a payment that comes after the first claim |
+| `TestALightPhoneInBriefRunsLosesNothingBesideAnyServer` | A high liar may now also keep a published commitment from being bumped | **The test gave way to a fix's cost.** That widens bidder-2, whose expected failure has only the older case. The rule that no payment is lost is unchanged |
+| `TestOnlyTheDirectoriesThatHaveFallenBehindAreStale`, and the other tests of disks | A start may be refused, and the test answers with the truth | It stands, since a move and a restore can leave the same files. A refusal needs a cause, no backup may pass, and the scene that both property tests had avoided is back. Some moves that passed unasked now need `--declare-current` |
+| `TestOnMainnetTheLastBlocksBoundAnEstimate` | An estimate with no proof counts up to 50 sat/vB, where it was ignored | It stands. One refused proof had silenced an honest server |
+| The simulator's `rival` | Seed 5 of the new corner `stale-cheats` failed, and its miners now pick no rival splice after the restore | It stands. Only the peer closes a stale channel, and that peer had left for good. No older corner changes |
+| The expected failures of dates-1, unlisted-16, unlisted-28, unlisted-30 and warden-2 | Each has a new scene | Each shows the rest of its bug, and a plain test has what was fixed |
+
+The other changes are as strict, or stricter. `TestEachOfTwoPayersGetsBackWhatThePayeeDidNotTake` strips the new tags to keep its scene, and `TestCLNPaysDuringItsPause` waits for an event in place of a sleep. Both keep their assertions.
+
+#### What was not read
+
+The reader did not check that the successors fail without their fixes. It ran the packages `onchain` and `payer`, the tests of `books` that it changed, and some seeds of seven corners, but not the whole simulator. No second model has read its own changes.

@@ -19,7 +19,7 @@ import (
 	"harborlane.example/spliced/internal/lnwire"
 )
 
-var sieges = flag.Int("sieges", 90, "how many seeds of a light phone beside a false server to play")
+var sieges = flag.Int("sieges", 120, "how many seeds of a light phone beside a false server to play")
 
 // siege is a light phone whose hubs have all turned thieves. One of its two servers is honest.
 type siege struct {

@@ -34,3 +34,8 @@ Since [receipt-1](receipt-1-holes-in-the-receipts.md), such a close gets a stand
 
 A phone that went offline before the result has no note: `TestOpenBugARestoredHubForgetsAPushWhoseNoteNeverReachedThePhone`. No fix is possible. The phone and the backup then hold the same bytes as after an offer that was dropped,
 so a hub that paid in the one case would pay in the other, and a stranger can collect dropped offers for nothing. To wait for the phone's acknowledgement before settling with the payer only moves the doubt to that message.
+
+## Not reached: an override, or a restore that goes unnoticed
+
+The hub takes a note only on a stale channel. A push changes no commitment, so after those faults the payee's channel agrees and stays open, also after `recover`. The invoice stays `arriving`, with no alarm.
+The model that read the changed tests found this, from a failed run of another's checker. No cure has been tried. `TestOpenBugAnOverriddenHubIgnoresTheNoteOfAPush` shows it.
