@@ -79,7 +79,7 @@ func (c *Channel) Share(all *onchain.Sharers) {
 	if r := c.resolver(); r != nil {
 		if coins += r.closer.Coins(); r.closer.ClosedAs() != onchain.Unspent {
 			unclaimed, running := r.closer.UnclaimedOnOurs(c.env.Height)
-			weight, claims, all.Running = 0, unclaimed, all.Running || running
+			weight, claims, all.Running = 0, unclaimed, max(all.Running, running)
 		}
 	}
 	if claims > 0 {

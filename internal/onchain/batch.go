@@ -27,6 +27,10 @@ func (t *turn) claimHTLCs(p purse, spends []spend) (kept []spend) {
 	if spends[0].deadline-t.Height <= lastBlocks && t.state.Bids[q.id].Claims != len(spends) {
 		delete(t.offered, q.id)
 	}
+	if t.yieldsToLarger(q) {
+		t.keepPurses(t.inUse...)
+		return nil
+	}
 	if !t.borrows(q) || t.offered[q.id] {
 		return nil
 	}

@@ -271,7 +271,8 @@ func (t *turn) leastFee(q quote, coins int) ln.Sat {
 // need asks for no more coins than the limit can carry at the market's rate.
 func (t *turn) need(q quote, next bid, lacks ln.Sat) wallet.Need {
 	n := wallet.Need{Amount: lacks, FeeRate: min(next.Rate, next.paid().Rate()), MaxCoins: 1, ForClose: true, Pressing: q.pressing || q.racing}
-	if t.doubted() > 0 { // At a liar's rate, a coin could seem worth less than its own fee.
+	n.Pressing = n.Pressing || q.claims > 0 && t.Sharers.Weight > 0 // It may then have a coin that one of them has yielded.
+	if t.doubted() > 0 {                                            // At a liar's rate, a coin could seem worth less than its own fee.
 		n.FeeRate = min(n.FeeRate, t.FeeRate)
 	}
 	for n.MaxCoins < maxCoinsPerNeed && t.marketFee(q, q.weightWith(n.MaxCoins+1)) <= q.limit {

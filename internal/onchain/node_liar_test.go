@@ -369,6 +369,33 @@ func TestAClaimSpendsNoCoinInTheFirstSecondsOfARunWhileAServerIsUnheard(t *testi
 	require.True(t, spendsCoin(), "a server that hangs holds up no claim")
 }
 
+func TestAChildThatIsOutGivesItsCoinToAnothersClaim(t *testing.T) {
+	t.Parallel()
+	for coin, lie := range map[ln.Sat]float64{500_000: 1000, 80_000: 100} {
+		t.Run(fmt.Sprint(coin), func(t *testing.T) {
+			t.Parallel()
+			w := newSiege(t, []ln.Sat{coin}, 0, vanishes, vanishes)
+			w.publishInCalm(siegeCalm)
+			w.lie = w.Chain.FeeRate
+			w.Chain.SetFeeRate(ln.SatPerVByte(40))
+			w.sleep(runGap)
+			w.runBriefly(false, func() {})
+			bare := w.prizes[slices.IndexFunc(w.prizes, func(p *prize) bool {
+				id := w.Chain.Spenders(p.funding)[0].ID
+				return len(w.Chain.Spenders(wire.OutPoint{Hash: id}))+len(w.Chain.Spenders(wire.OutPoint{Hash: id, Index: 1})) == 0
+			})]
+			w.Chain.SetFeeRate(ln.SatPerVByte(100))
+			w.lie = func() ln.FeeRate { return ln.SatPerVByte(lie) }
+			w.hurry(bare)
+			for range 4 {
+				w.sleep(runGap)
+				w.runBriefly(false, func() {})
+			}
+			require.True(t, w.won(bare))
+		})
+	}
+}
+
 func TestALateDepositIsUsedWhileAServerIsOff(t *testing.T) {
 	t.Parallel()
 	w := newSiege(t, []ln.Sat{30_000}, 0, vanishes)

@@ -2,6 +2,7 @@ package onchain
 
 import (
 	"harborlane.example/spliced/internal/bolt3"
+	"harborlane.example/spliced/internal/feebump"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/risk"
 )
@@ -14,8 +15,8 @@ type Sharers struct {
 	// Weight is what they have yet to get mined, and Coins what they hold for it.
 	Weight ln.Weight
 	Coins  ln.Sat
-	// Running says that one of them has a claim whose time is running.
-	Running bool
+	// Running is the amount of their largest claim whose time is running.
+	Running ln.Sat
 }
 
 // ClaimsWeight is that of a batch with one coin.
@@ -23,16 +24,18 @@ func ClaimsWeight(claims int) ln.Weight {
 	return risk.BatchWeight + bolt3.KeyInputWeight + ln.Weight(claims)*risk.BatchedWeight
 }
 
-// UnclaimedOnOurs counts the unspent outputs of received HTLCs in our own mined commitment. running says that one of them is worth
-// waiting for, and that we can claim it while the peer still cannot.
-func (c *Closer) UnclaimedOnOurs(height int32) (count int, running bool) {
+// UnclaimedOnOurs counts the unspent outputs of received HTLCs in our own mined commitment. running is the largest that is worth
+// waiting for, and that we can claim while the peer still cannot.
+func (c *Closer) UnclaimedOnOurs(height int32) (count int, running ln.Sat) {
 	for i := range c.state.Outputs {
 		o := &c.state.Outputs[i]
 		if c.state.Close.Kind != Ours || o.Role != roleHTLC || o.HTLC == noHTLC || o.Terms.Offered || o.SpentAt != 0 {
 			continue
 		}
 		count++
-		running = running || o.Terms.Amount >= WorthWaitingFor && c.state.HTLCs[o.HTLC].Preimage != nil && height <= o.lastSafeBlock()
+		if o.Terms.Amount >= WorthWaitingFor && c.state.HTLCs[o.HTLC].Preimage != nil && height <= o.lastSafeBlock() {
+			running = max(running, o.Amount)
+		}
 	}
 	return count, running
 }
@@ -44,11 +47,18 @@ func (t *turn) canWait(q quote) bool {
 
 // yields reports whether such a child leaves its coins to a claim that cannot wait. One that is out keeps them while they pay for both.
 func (t *turn) yields(q quote) bool {
-	if !t.canWait(q) || !t.Sharers.Running {
+	if !t.canWait(q) || t.Sharers.Running == 0 {
 		return false
 	}
 	all := q.tx(q.weightWith(1) + q.follows + t.Sharers.Weight)
-	return t.dearestBid(q.id.Purse).Fee == 0 || all.Reaches(t.Coins()+t.Sharers.Coins) < t.FeeRate
+	return t.dearestBid(q.id.Purse).Fee == 0 || all.Reaches(t.Coins()+t.Sharers.Coins) < max(t.FeeRate, t.doubted())
+}
+
+// yieldsToLarger reports whether a batch that a block has passed over leaves its coins to another channel's larger claim. By the
+// lower estimate it seems worth its fee, but it may never be mined.
+func (t *turn) yieldsToLarger(q quote) bool {
+	larger := feebump.ClaimBudget(t.Sharers.Running) > q.limit && t.Sharers.Coins == 0
+	return larger && t.doubted().Fee(q.weightWith(1)) > q.credit && t.missed(t.state.Bids[q.id], 1)
 }
 
 // keptBack is what a transaction wants besides its own fee.

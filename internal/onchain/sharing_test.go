@@ -54,7 +54,7 @@ func TestAChildWaitsUntilEveryServerHasBeenHeard(t *testing.T) {
 }
 
 func TestTheChildForAPaymentOfOursLeavesTheCoinThatAnotherChannelNeeds(t *testing.T) {
-	for name, others := range map[string]Sharers{"alone": {}, "beside a claim": {Weight: ClaimsWeight(1), Running: true}} {
+	for name, others := range map[string]Sharers{"alone": {}, "beside a claim": {Weight: ClaimsWeight(1), Running: 2_000_000}} {
 		t.Run(name, func(t *testing.T) {
 			w := newWorld(t)
 			phone := w.alice
@@ -67,7 +67,23 @@ func TestTheChildForAPaymentOfOursLeavesTheCoinThatAnotherChannelNeeds(t *testin
 			w.chain.SetFeeRate(ln.SatPerVByte(100))
 			phone.start(s)
 			phone.act()
-			require.Equal(t, !others.Running, phone.sentAChild())
+			require.Equal(t, others.Running == 0, phone.sentAChild())
 		})
 	}
+}
+
+func TestASmallClaimThatIsPassedOverGivesItsCoinToALargerOne(t *testing.T) {
+	w := newWorld(t)
+	phone, dear := w.bob, ln.SatPerVByte(100)
+	phone.maySleep, w.windowed = true, true
+	phone.sharers = Sharers{Weight: ClaimsWeight(1), Running: 2_000_000}
+	w.alice.offer(40_000, 18).reveal()
+	phone.close()
+	w.force(phone.sent[0])
+	w.chain.SetFeeRate(dear)
+	phone.weigh(dear, 0)
+	w.mine(1)
+	require.NotEmpty(t, phone.lent)
+	w.mine(10)
+	require.Empty(t, phone.lent)
 }

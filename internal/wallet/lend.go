@@ -72,6 +72,9 @@ func (l *Lender) Lend(owner string, n Need) (Loan, *op.Error) {
 	if err != nil && n.Least > 0 {
 		chosen, err = l.pickMost(l.lendable(n), n)
 	}
+	if err != nil && n.Least > 0 && n.Pressing && l.wallet.AnchorReserve == 0 {
+		chosen, err = l.pickMost(l.outbiddable(n), n)
+	}
 	if err == nil && l.yields(n, chosen) {
 		err = errLastCoins
 	}
@@ -131,12 +134,22 @@ func byAmount(a, b *coin) int { return cmp.Compare(a.Amount, b.Amount) }
 // rival. A close gets over the loss of its coin to either.
 func (l *Lender) outbiddable(n Need) (coins []*coin) {
 	for _, r := range l.wallet.Refunder.all {
-		if r.Rival == nil || r.recalled() || n.Amount < 2*max(r.Fee, r.Rival.Fee) || n.FeeRate.Fee(r.weight(len(r.Coins))) <= r.Fee {
+		// A light phone's Need names the lower of its estimates, and not the rate that it bids.
+		slower := l.wallet.AnchorReserve > 0 && n.FeeRate.Fee(r.weight(len(r.Coins))) <= r.Fee
+		if r.Rival == nil || r.recalled() || n.Amount < l.toOutbid(max(r.Fee, r.Rival.Fee)) || slower {
 			continue
 		}
 		coins = append(coins, l.unlent(r)...)
 	}
 	return coins
+}
+
+// toOutbid leaves a wide margin only if the wallet keeps a reserve, and so will soon have another coin.
+func (l *Lender) toOutbid(fee ln.Sat) ln.Sat {
+	if l.wallet.AnchorReserve == 0 {
+		return fee + fee/10
+	}
+	return 2 * fee
 }
 
 // unlent returns those of a refund's coins that a close could have.
