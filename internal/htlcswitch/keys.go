@@ -50,6 +50,12 @@ func (sw *Switch) DoubtKey(request any) {
 	if b, ok := request.(*op.BindKey); ok && (forAddress || len(b.Salt) == op.TaggedSaltSize) && format.Active() >= 8 && !sw.Begun(b) {
 		sw.env.Put(bindingKey(b.Key), doubtedKey[:])
 	}
+	// A key may have got its preimage or its invoice before a proof came, and no payment yet.
+	if pay, ok := request.(*op.Pay); ok && sw.review != nil && !sw.review.Halted.IsZero() && !sw.Begun(pay) &&
+		(pay.Keysend != nil || pay.Issued != 0 && pay.Issued <= sw.review.Halted.Add(payeeClockSlack).Unix()) {
+		p, rival := sw.paymentFor(pay)
+		sw.endUnknown(p, rival, errMayPredate(errDoubtedKey))
+	}
 }
 
 // vacantFor reports whether a key is new, or has only been kept for this request.

@@ -115,6 +115,8 @@ type review struct {
 	Mined    time.Time `cbor:"10,keyasint,omitzero"`
 	// SetBack is the clock's first reading that was behind At.
 	SetBack time.Time `cbor:"11,keyasint,omitzero"`
+	// Halted, if set, is when a proof halted the shard. Until then it took the lost state's keys for new ones.
+	Halted time.Time `cbor:"12,keyasint,omitzero"`
 }
 
 // restoredBy is a date that nothing of a lost state comes after.
@@ -171,6 +173,15 @@ func (r *review) until() time.Time {
 
 // Outdated says that a peer or the chain has proved the disk old.
 func (sw *Switch) Outdated() { sw.beginReview() }
+
+// HaltedByProof is Outdated for the proof that has halted the shard.
+func (sw *Switch) HaltedByProof() {
+	sw.beginReview()
+	if r := sw.review; r != nil && format.Active() >= 8 {
+		r.Halted, r.Table, r.After = sw.env.Now(), op.PaymentTable, nil
+		sw.env.Put([]byte(keyspace.Review), codec.Marshal(r))
+	}
+}
 
 // MayBeOutdated has every shard review its statuses, on evidence that a peer could have forged.
 func (sw *Switch) MayBeOutdated() { sw.tellAll(&outdated{}) }
@@ -229,7 +240,8 @@ func (sw *Switch) reviewSome() {
 		return
 	}
 	r := sw.review
-	page := sw.cfg.Feed.Rows(&op.ListRows{Table: r.Table, After: r.After, Limit: feed.PruneBatch, Brief: true, Filter: op.Filter{Until: r.until().Add(1)}})
+	until := slices.MaxFunc([]time.Time{r.until(), r.Halted}, time.Time.Compare)
+	page := sw.cfg.Feed.Rows(&op.ListRows{Table: r.Table, After: r.After, Limit: feed.PruneBatch, Brief: true, Filter: op.Filter{Until: until.Add(1)}})
 	for _, row := range page.Rows {
 		if r.Table == op.PaymentTable {
 			sw.reviewPayment(codec.Stored[op.Payment](row.Value))
@@ -257,8 +269,13 @@ func (sw *Switch) mayBeRepeated(p *payment) bool {
 // doubtPayment makes a payment that has been read unknown, if a lost state may have made it. It stores nothing.
 func (sw *Switch) doubtPayment(p *payment) (changed bool) {
 	switch {
-	case p == nil || !sw.reviewing() || p.Created.After(sw.review.until()):
+	case p == nil || !sw.reviewing():
 		return false
+	case p.Created.After(sw.review.until()):
+		if p.Status != op.PaymentFailed || !sw.mayReuseLostKey(p, p.Failure.Code) {
+			return false
+		}
+		p.Failure = errMayPredate(p.Failure)
 	case p.Status == op.PaymentFailed:
 		p.Failure = errMayBeRepeated
 	case p.Status == op.PaymentPending && sw.review.Frozen:
@@ -345,55 +362,6 @@ func (sw *Switch) missing(field, message string) *op.Error {
 		return errOverridden
 	}
 	return &op.Error{Code: op.NotFound, Field: field, Message: message}
-}
-
-// mayHavePaid reports whether an invoice that we have no record of paying is old enough for a lost state to have paid it.
-func (sw *Switch) mayHavePaid(pay *op.Pay) bool {
-	return sw.review != nil && pay.Issued != 0 && pay.Issued <= sw.review.restoredBy().Unix() && sw.env.Get(hashKey(keyspace.Payments, pay.Hash)) == nil
-}
-
-const (
-	// payeeClockSlack is how far ahead of ours any payee's clock is allowed to be.
-	payeeClockSlack = 30 * time.Minute
-	// wrongZone is the same for a payee that has refused its invoice, as it would a paid one.
-	wrongZone = 26 * time.Hour
-	// usualSkew is how far in the future an invoice may be dated before its date says nothing.
-	usualSkew = time.Minute
-)
-
-// mayPredate reports whether an invoice that is dated after a restore may have been made before it, if its payment fails with that code.
-// It is safe to try, since a payee refuses a paid invoice. But a failure does not show that it is unpaid.
-// A node from its seed gets no plain slack: it has no channel yet, so its user would meet that doubt at every first payment.
-func (sw *Switch) mayPredate(issued int64, begun time.Time, failure op.Code) bool {
-	r, date := sw.review, time.Unix(issued, 0)
-	switch {
-	case r == nil || issued == 0 || failure.Retryable():
-		return false
-	case sw.Forgetful() && date.Sub(begun) > usualSkew:
-		return true
-	case failure == op.Rejected:
-		return date.Sub(r.restoredBy()) <= wrongZone
-	}
-	return !r.FromSeed && date.Sub(r.restoredBy()) <= payeeClockSlack
-}
-
-// predatesField marks the failure of a payment that is unknown only because its invoice mayPredate a restore.
-const predatesField = "invoice"
-
-func errMayPredate(failure *op.Error) *op.Error {
-	err := op.Errorf(op.OutcomeUnknown, "this try has failed (%s: %s), but the invoice may be older than the node's restore, so its lost state may have paid it", failure.Code, failure.Message)
-	err.Field = predatesField
-	return err
-}
-
-// blocksHash reports whether no other key may try the hash of a payment, which may be nil.
-func (p *payment) blocksHash() bool {
-	return p != nil && p.Status != op.PaymentFailed && (p.Status != op.PaymentUnknown || p.Failure == nil || p.Failure.Field != predatesField)
-}
-
-// sentByLostState goes by the peers' word. It does not depend on an invoice's date, which is too late if the payee's clock is ahead of ours.
-func (sw *Switch) sentByLostState(hash ln.Hash) bool {
-	return sw.Forgetful() && (sw.HasPayout(hash) || sw.channels.ToldOfOffer(hash))
 }
 
 // Disown takes an HTLC that was unanswered on a disk which has proved old. Whatever has been done about its

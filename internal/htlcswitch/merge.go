@@ -30,10 +30,11 @@ func (r *review) merge(other *review) error {
 		return fmt.Errorf("%w: one is going through its payments after a restore", keyspace.ErrNotNow)
 	}
 	newest := slices.MaxFunc([]time.Time{r.until(), other.until()}, time.Time.Compare)
+	halted := slices.MaxFunc([]time.Time{r.Halted, other.Halted}, time.Time.Compare)
 	if other.restoredBy().After(r.restoredBy()) {
 		*r = *other
 	}
-	r.Newest = newest
+	r.Newest, r.Halted = newest, halted
 	return nil
 }
 

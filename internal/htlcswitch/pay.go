@@ -118,10 +118,9 @@ func (sw *Switch) pay(c *group.Call, pay *op.Pay) {
 		c.Reply(op.Errorf(op.Conflict, "payment %v was already made under another idempotency key", pay.Hash))
 	case rival.blocksHash():
 		c.Reply(op.Errorf(op.Conflict, "payment %v is already in flight under another idempotency key", pay.Hash))
-	case p.Status == "" && (rival == nil || rival.Status == op.PaymentUnknown) && sw.sentByLostState(pay.Hash):
+	case sw.sentByLostState(p, rival):
 		sw.await(p, c)
-		p.Failure = errMayBeSent
-		sw.finish(p, op.PaymentUnknown)
+		sw.endUnknown(p, rival, errMayBeSent)
 	default:
 		if rival != nil {
 			sw.setAside(rival)
@@ -307,17 +306,22 @@ func (sw *Switch) attemptEnded(a attemptID, o htlc.Outcome) {
 }
 
 func (sw *Switch) finish(p *payment, status op.PaymentStatus) {
-	repeated, flight := sw.mayBeRepeated(p), p.Flight
+	var issued int64
+	if p.Flight != nil {
+		issued = p.Flight.Request.Issued
+	}
+	var doubt *op.Error
+	if status == op.PaymentFailed {
+		doubt = sw.doubtFailure(p, issued, p.Failure)
+	}
 	p.Status, p.Ended, p.Flight = status, sw.env.Now(), nil
 	if status == op.PaymentSucceeded {
 		sw.clearer.received += p.Amount + p.Fee
 	}
 	if status == op.PaymentFailed {
 		p.Fee = 0
-		if repeated {
-			p.Status, p.Failure = op.PaymentUnknown, errMayBeRepeated
-		} else if flight != nil && sw.mayPredate(flight.Request.Issued, p.Created, p.Failure.Code) {
-			p.Status, p.Failure = op.PaymentUnknown, errMayPredate(p.Failure)
+		if doubt != nil {
+			p.Status, p.Failure = op.PaymentUnknown, doubt
 		} else if len(sw.waiting[p.Hash]) == 0 {
 			sw.cfg.Refusals.Failed(p.Hash, p.Failure)
 		}

@@ -105,3 +105,35 @@ func TestOpenBugARetryOfAFinishedPaymentFailsIfItsPayeesClockIsOverADayAhead(t *
 	status := w.retryLateInvoice(old, p, 30*time.Hour, 30*time.Hour)
 	openbugs.Expect(t, "dates-1", status != op.PaymentFailed, "a payment that was made does not read as failed", status)
 }
+
+func TestARetryOfAFinishedPaymentIsUnknownOnceItsLateInvoiceHasExpired(t *testing.T) {
+	t.Parallel()
+	for _, triedOffline := range []bool{false, true} {
+		w := newPhoneTown(t)
+		old := w.payer.Backup()
+		p := w.payer.Pay(w.payee, stake.Msat())
+		p.Succeeds()
+		w.Run()
+		pay := *p.Request.(*op.Pay)
+		pay.Issued, pay.Channel = w.Now().Add(30*time.Second).Unix(), 0
+		w.payer.RollBack(old)
+		w.payer.Recover()
+		w.Sim.Skip(time.Minute)
+		w.Heal()
+		if triedOffline {
+			w.Open(w.hub, rig.Capacity, rig.Half.Msat(), w.payer.Node)[0].Wire.Cut()
+			call := w.payer.Call(new(pay))
+			w.Advance(time.Minute)
+			require.Equal(t, op.PeerOffline, rig.Answer[op.Payment](w.World, call).Failure.Code)
+		}
+		expired := func() any {
+			return w.payer.ShardOf(pay.Hash[:]).Ask(&op.Keyed{Request: new(pay), Refusal: op.BadField("invoice", "expired")})
+		}
+		require.IsType(t, &op.Payment{}, expired())
+		require.Equal(t, op.PaymentUnknown, w.status(w.payer, p))
+
+		w.Sim.Skip(time.Hour)
+		pay.Hash, pay.Issued = ln.Hash{1}, w.Now().Unix()
+		require.Equal(t, op.Invalid, expired().(*op.Refused).Error.Code)
+	}
+}

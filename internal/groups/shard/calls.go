@@ -26,6 +26,7 @@ func (s *shard) call(call *group.Call) {
 		call.Reply(op.ErrChannelForgotten)
 		return
 	}
+	s.htlcSwitch.DoubtRefusal(call.Request)
 	if call = s.refusals.Admit(call, s.begun); call == nil || s.htlcSwitch.Call(call) || s.services.Call(call) || s.feed.Call(call) {
 		return
 	}

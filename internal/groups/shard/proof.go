@@ -45,8 +45,9 @@ func (s *lostChannels) prove(proof *letters.ProvedStale) {
 }
 
 func (s *lostChannels) obey(proof *letters.ProvedStale) {
-	// Any start of a single machine may have been a further restore, with no sign.
-	if s.trust.Obey(recovery.Proof(*proof)) || s.trust.Alone {
+	if s.trust.Obey(recovery.Proof(*proof)) {
+		s.htlcSwitch.HaltedByProof()
+	} else if s.trust.Alone { // Any start of a single machine may have been a further restore, with no sign.
 		s.htlcSwitch.Outdated()
 	}
 }

@@ -1,0 +1,43 @@
+package node
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"harborlane.example/spliced/internal/lab/rig"
+	"harborlane.example/spliced/internal/op"
+)
+
+func TestAKeysendThatFailedBeforeARestoreWasProvedIsNeverSent(t *testing.T) {
+	w, hub, phones := rig.Star(t, 1, 1, rig.Options{Shards: 3, Alone: true})
+	s := &stage{World: w, t: t, hub: hub, phone: phones[0]}
+	send := func(key string) *op.Payment {
+		p, err := s.machine().Keysend(t.Context(), &Keysend{Key: key, Payee: s.phone.ID, Amount: 1000})
+		require.NoError(t, err)
+		return p
+	}
+	s.Fund([]*rig.Node{hub}, rig.Coin)
+	backup := hub.Backup()
+	require.Equal(t, op.PaymentSucceeded, send("k").Status)
+	s.phone.Wire.Cut()
+	hub.Restore(backup)
+	s.Advance(time.Second)
+	require.Equal(t, op.PeerOffline, send("k").Failure.Code)
+	overloaded, onlyBound := s.machine(), &Keysend{Key: "only bound", Payee: s.phone.ID, Amount: 1000}
+	overloaded.meanwhile = func() { overloaded.full = true }
+	require.Error(t, errOf(overloaded.Keysend(t.Context(), onlyBound)))
+	s.Heal()
+	s.Advance(time.Second)
+	require.True(t, hasCode(errOf(s.machine().Keysend(t.Context(), onlyBound)), op.OutcomeUnknown))
+	hub.Recover()
+	s.Heal()
+	s.Mine(6)
+	s.Open(hub, rig.Capacity, 0, s.phone.Node)
+	again := send("k")
+	require.Equal(t, op.PaymentUnknown, again.Status)
+	require.Equal(t, 1, again.Attempts, "only some payees refuse a repeat")
+	require.Equal(t, op.PaymentUnknown, send(onlyBound.Key).Status)
+	require.Equal(t, op.PaymentSucceeded, send("l").Status)
+}
