@@ -735,7 +735,7 @@ It may have missed a test that was both added to an older file and changed after
 
 ### After d4d68c42
 
-A model that did not write the changes read them: every change to an existing test, and to the lab, from d4d68c42 to 587b2cef. It also read the later changes to test files that were added in that time. `check/` and the amended scripts are unchanged.
+A model that did not write the changes read them: every change to an existing test, and to the lab, from d4d68c42 to 9c894482. It also read the later changes to test files that were added in that time. `check/` and the amended scripts are unchanged.
 **Seven tests and checks were looser than they had to be.** The reader made them strict again, and they pass.
 
 #### Looser than they had to be, and now strict again
@@ -764,7 +764,7 @@ An export now has an `unknown` row for the payments of which an override has lef
 | The simulator's `rival` | Seed 5 of the new corner `stale-cheats` failed, and its miners now pick no rival splice after the restore | It stands. Only the peer closes a stale channel, and that peer had left for good. No older corner changes |
 | The expected failures of dates-1, unlisted-16, unlisted-28, unlisted-30 and warden-2 | Each has a new scene | Each shows the rest of its bug, and a plain test has what was fixed |
 
-The other changes are as strict, or stricter. `TestEachOfTwoPayersGetsBackWhatThePayeeDidNotTake` strips the new tags to keep its scene, and `TestCLNPaysDuringItsPause` waits for an event in place of a sleep. Both keep their assertions.
+The other changes are as strict, or stricter. `TestEachOfTwoPayersGetsBackWhatThePayeeDidNotTake` strips the new tags to keep its scene, and `TestCLNPaysDuringItsPause` waits for an event in place of a sleep, as does `TestASlowLeaderWhoseEveryRecordIsLongLosesItsLead`. All three keep their assertions.
 
 #### What was not read
 
