@@ -113,7 +113,7 @@ type review struct {
 	// FirstTip is the height of the first newest block since the outset. Mined is the date of the next, which was found after the restore unless the server lagged.
 	FirstTip int32     `cbor:"9,keyasint,omitzero"`
 	Mined    time.Time `cbor:"10,keyasint,omitzero"`
-	// SetBack is the clock's first reading that was behind At.
+	// SetBack is the clock's first reading since it last went behind both At and this.
 	SetBack time.Time `cbor:"11,keyasint,omitzero"`
 	// Halted, if set, is when a proof halted the shard. Until then it took the lost state's keys for new ones.
 	Halted time.Time `cbor:"12,keyasint,omitzero"`
@@ -148,17 +148,17 @@ const clockJitter = 2 * time.Minute
 // give a date after the restore. It takes the later, since either may be too early, which would let an invoice be paid twice.
 func (sw *Switch) redateRestore() {
 	r := sw.review
-	if r == nil || format.Active() < 8 || !r.Ceiling.IsZero() {
+	if r == nil || format.Active() < 8 {
 		return
 	}
-	noticed := r.SetBack.IsZero() && r.At.Sub(sw.env.Now()) > clockJitter
-	if noticed {
+	changed := group.Sooner(r.SetBack, r.At).Sub(sw.env.Now()) > clockJitter
+	if changed {
 		r.SetBack = sw.env.Now()
 	}
-	if !r.SetBack.IsZero() && !r.Mined.IsZero() {
-		r.Ceiling = slices.MaxFunc([]time.Time{r.SetBack, r.Mined}, time.Time.Compare)
+	if !r.SetBack.IsZero() && !r.Mined.IsZero() && (changed || r.Ceiling.IsZero()) {
+		r.Ceiling, changed = slices.MaxFunc([]time.Time{r.SetBack, r.Mined}, time.Time.Compare), true
 	}
-	if noticed || !r.Ceiling.IsZero() {
+	if changed {
 		sw.env.Put([]byte(keyspace.Review), codec.Marshal(r))
 	}
 }

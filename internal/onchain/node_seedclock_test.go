@@ -85,3 +85,24 @@ func TestAnOldBlockDoesNotRedateARestoreToBeforeItHappened(t *testing.T) {
 	require.False(t, w.tries(before))
 	require.True(t, w.tries(w.Now()))
 }
+
+func TestAClockThatIsPutRightInTwoStepsRedatesARestoreTwice(t *testing.T) {
+	t.Parallel()
+	w := newPhoneTown(t)
+	before := w.Now()
+	w.payer.Stop()
+	w.Sim.Skip(25 * time.Hour)
+	w.payer.RestoreSeed(w.start - 10)
+	w.Run()
+	w.restartPhone(-24 * time.Hour)
+	w.payer.Stop()
+	w.Sim.Skip(time.Minute - time.Hour)
+	w.Mine(2)
+	w.restartPhone(time.Hour)
+	w.restartPhone(-time.Hour)
+	w.Sim.Skip(time.Minute)
+	require.True(t, w.tries(w.Now()))
+	require.False(t, w.tries(before))
+	w.restartPhone(-time.Hour)
+	require.False(t, w.tries(before), "the block bounds a third step")
+}
