@@ -145,15 +145,11 @@ func (w *Wallet) awaitsLostChannel() bool {
 
 func (w *Wallet) knownStale() bool { return w.History.Rollbacks > 0 || w.History.Proved != 0 }
 
-// checkNotRepeated takes a withdrawal whose key is unknown. A wallet is often restored from its seed only to be emptied, so that is let through.
-func (w *Wallet) checkNotRepeated(r *op.Withdraw) *op.Error {
-	if r.All && w.FromSeed {
-		return nil
-	}
+// checkNotRepeated is the guard of every request whose key is unknown. doubt says why a lost output may be its work.
+func (w *Wallet) checkNotRepeated(doubt func(*lostOutput) *op.Error) *op.Error {
 	for _, o := range w.lostOutputs() {
-		if bytes.Equal(o.Script, r.Script) && (r.All && o.Sweep || !r.All && o.Amount == r.Amount) && o.Height >= w.state.Height-repeatsWithin {
-			return op.Errorf(op.OutcomeUnknown, "a state that the node has lost paid %d sat to this address in %v, perhaps under this key; "+
-				"if this is another withdrawal, give it another amount or address", o.Amount, o.At.Hash)
+		if err := doubt(o); err != nil {
+			return err
 		}
 	}
 	if w.FromSeed || w.knownStale() { // An unread block may have it.
@@ -162,16 +158,30 @@ func (w *Wallet) checkNotRepeated(r *op.Withdraw) *op.Error {
 	return nil
 }
 
-// CheckUnfunded is OutcomeUnknown if a lost state has lately funded a channel whose capacity fits.
-func (w *Wallet) CheckUnfunded(fits func(capacity ln.Sat) bool) *op.Error {
-	return w.checkNone(w.lostOutputs(), func(o *lostOutput) bool { return !o.Known && fits(o.Amount) })
+// checkNotWithdrawn lets a wallet that is restored from its seed be emptied, since that is often why it was.
+func (w *Wallet) checkNotWithdrawn(r *op.Withdraw) *op.Error {
+	if r.All && w.FromSeed {
+		return nil
+	}
+	return w.checkNotRepeated(func(o *lostOutput) *op.Error {
+		if bytes.Equal(o.Script, r.Script) && (r.All && o.Sweep || !r.All && o.Amount == r.Amount) && o.Height >= w.state.Height-repeatsWithin {
+			return op.Errorf(op.OutcomeUnknown, "a state that the node has lost paid %d sat to this address in %v, perhaps under this key; "+
+				"if this is another withdrawal, give it another amount or address", o.Amount, o.At.Hash)
+		}
+		return nil
+	})
 }
 
-func (w *Wallet) checkNone(outputs []*lostOutput, fits func(*lostOutput) bool) *op.Error {
-	for _, o := range outputs {
-		if o.mayFund() && fits(o) {
-			return op.Errorf(op.OutcomeUnknown, "a state that the node has lost funded a channel of %d sat in %v, which may be this one", o.Amount, o.At.Hash)
+// CheckUnfunded refuses an opening if a lost state may lately have funded a channel whose capacity fits.
+func (w *Wallet) CheckUnfunded(fits func(capacity ln.Sat) bool) *op.Error {
+	return w.checkNotRepeated(func(o *lostOutput) *op.Error {
+		if o.mayFund() && !o.Known && fits(o.Amount) {
+			return op.Errorf(op.OutcomeUnknown, "%s; if it is another, give it another capacity", o.fundedAlready().Message)
 		}
-	}
-	return w.checkCaughtUp()
+		return nil
+	})
+}
+
+func (o *lostOutput) fundedAlready() *op.Error {
+	return op.Errorf(op.OutcomeUnknown, "a state that the node has lost funded a channel of %d sat in %v, which may be this one", o.Amount, o.At.Hash)
 }

@@ -36,5 +36,10 @@ func (w *Wallet) CheckUnrepaid(since int32, mark uint32, fits func(capacity ln.S
 	for _, p := range w.expected() {
 		outputs = append(outputs, w.paidOut(p.id, p.tx)...)
 	}
-	return w.checkNone(outputs, func(o *lostOutput) bool { return hasMark(o.LockTime, mark) && o.Height >= since && fits(o.Amount) })
+	for _, o := range outputs {
+		if o.mayFund() && hasMark(o.LockTime, mark) && o.Height >= since && fits(o.Amount) {
+			return o.fundedAlready()
+		}
+	}
+	return w.checkCaughtUp()
 }

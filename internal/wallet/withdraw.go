@@ -50,7 +50,7 @@ func (w *Wallet) withdraw(r *op.Withdraw) (*op.Withdrawn, *op.Error) {
 	if !txscript.IsWitnessProgram(r.Script) && !txscript.IsPayToPubKeyHash(r.Script) && !txscript.IsPayToScriptHash(r.Script) {
 		return nil, op.BadField("address", "is not of a standard kind")
 	}
-	if err := w.checkNotRepeated(r); err != nil {
+	if err := w.checkNotWithdrawn(r); err != nil {
 		return nil, err
 	}
 	rate := r.FeeRate

@@ -137,6 +137,29 @@ func TestARestoredHubRepeatsNoWithdrawalOfABlockThatItHasNotRead(t *testing.T) {
 	require.Equal(t, op.OutcomeUnknown, rig.Ask[op.Error](hub, new(request)).Code)
 }
 
+func TestAHubFromItsSeedRepeatsNoPushOfABlockThatItHasNotRead(t *testing.T) {
+	w := rig.New(t, 1)
+	hub, phone := w.Node("hub", rig.Options{Hub: true}), w.Node("phone", rig.Options{})
+	birth := w.Chain.Tip().Height
+	w.Fund([]*rig.Node{hub}, rig.Coin, rig.Coin)
+	w.Connect(phone, hub)
+	request := op.Open{Key: "once", Channels: []op.NewChannel{{Peer: phone.ID, Capacity: 1_000_000, Push: 600_000_000}}}
+	hub.Mute = true // No mempool has it.
+	hub.Call(new(request))
+	w.Run()
+	lost := hub.Broadcast[len(hub.Broadcast)-1]
+	hub.RestoreSeed(birth)
+	w.Heal()
+	atBlock := hub.Call(new(request))
+	require.NoError(t, w.Chain.Force(lost))
+	w.Chain.Mine(w.Now())
+	w.Run()
+	refusal := rig.Answer[op.Error](w, atBlock)
+	require.Equal(t, op.Unavailable, refusal.Code)
+	require.Contains(t, refusal.Message, "still looking")
+	require.Equal(t, op.OutcomeUnknown, rig.Ask[op.Error](hub, new(request)).Code)
+}
+
 func TestARestoredHubKnowsAnOpeningThatEmptiedItsWallet(t *testing.T) {
 	w := rig.New(t, 1)
 	hub, phone := w.Node("hub", rig.Options{Hub: true}), w.Node("phone", rig.Options{})

@@ -148,11 +148,7 @@ func (c *control) checkNotRepeated(r *op.Open) *op.Error {
 		}
 		// The whole wallet was another sum then.
 		fits := func(capacity ln.Sat) bool { return capacity == ch.Capacity || r.All && capacity > ch.Push.Sat() }
-		switch err := c.wallet.CheckUnfunded(fits); {
-		case err == nil:
-		case err.Code == op.OutcomeUnknown:
-			return op.Errorf(err.Code, "%s; if it is another, give it another capacity", err.Message)
-		case c.trust.Rollbacks > 0 || c.trust.Proved != 0: // An unread block may have it.
+		if err := c.wallet.CheckUnfunded(fits); err != nil {
 			return err
 		}
 	}
