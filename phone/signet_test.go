@@ -4,7 +4,9 @@
 package phone_test
 
 import (
+	"bytes"
 	"encoding/hex"
+	"net"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -58,6 +60,38 @@ func TestALightRestoreLowersItsHeightToTheBirthday(t *testing.T) {
 	w := clitest.NewSignetWorld(t)
 	w.Mine(10)
 	chain := phone.Chain{Network: phone.Signet, SignetChallenge: hex.EncodeToString(w.Server.Network.Challenge), Electrum: []string{serveElectrum(w, simchain.Honest)}}
+	found := filepath.Join(w.Root, "found")
+	require.NoError(t, phone.Restore(found, chain, phone.Phrase{Words: phone.NewDatedPhrase()}, w.Height()))
+	require.Contains(t, w.Machine(found, "").Read("spliced.toml"), "restore_height = 1\n")
+}
+
+// hangingUp drops each connection on which it is asked for a history.
+type hangingUp struct{ net.Listener }
+
+func (l hangingUp) Accept() (net.Conn, error) {
+	conn, err := l.Listener.Accept()
+	return hangingUpConn{conn}, err
+}
+
+type hangingUpConn struct{ net.Conn }
+
+func (c hangingUpConn) Read(p []byte) (int, error) {
+	n, err := c.Conn.Read(p)
+	if bytes.Contains(p[:n], []byte("get_history")) {
+		c.Close()
+		return 0, net.ErrClosed
+	}
+	return n, err
+}
+
+func TestALightRestoreLowersItsHeightThoughAServerHangsUp(t *testing.T) {
+	w := clitest.NewSignetWorld(t)
+	w.Mine(10)
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	go simchain.NewElectrum(w.Sim).Serve(t.Context(), hangingUp{listener})
+	servers := []string{serveElectrum(w, simchain.Honest), "tcp://" + listener.Addr().String()}
+	chain := phone.Chain{Network: phone.Signet, SignetChallenge: hex.EncodeToString(w.Server.Network.Challenge), Electrum: servers}
 	found := filepath.Join(w.Root, "found")
 	require.NoError(t, phone.Restore(found, chain, phone.Phrase{Words: phone.NewDatedPhrase()}, w.Height()))
 	require.Contains(t, w.Machine(found, "").Read("spliced.toml"), "restore_height = 1\n")

@@ -57,7 +57,7 @@ func servedBirthday(ctx context.Context, cfg *config.Config, seed keys.Root) int
 }
 
 // firstUse asks a light phone's servers when the seed's first addresses were paid, or for its birthday if that is earlier.
-// It returns zero if they do not say, since a height is also given for a restore with no server in reach.
+// It returns zero if there is neither, or if no server is in reach: a height is also given for such a restore.
 func firstUse(ctx context.Context, cfg *config.Config, seed keys.Root) int32 {
 	ctx, cancel := context.WithTimeout(ctx, firstUsePatience)
 	defer cancel()
@@ -73,8 +73,8 @@ func firstUse(ctx context.Context, cfg *config.Config, seed keys.Root) int32 {
 			scripts = append(scripts, bolt3.KeyOutput(curve.Public(ring.Wallet(change, index))))
 		}
 	}
-	height, err := source.FirstUse(ctx, scripts) // One server's answer is better than none.
-	if (err == nil || height != 0) && hasBirthday(cfg, seed) {
+	height, _ := source.FirstUse(ctx, scripts) // One server's answer is better than none.
+	if hasBirthday(cfg, seed) {
 		born := source.HeightSince(ctx, seed.Birthday().Add(-birthdaySlack))
 		return min(cmp.Or(born, height), cmp.Or(height, born))
 	}
