@@ -65,9 +65,10 @@ func (sp *Splicer) Quote(r *op.RequestSplice) (*op.PriceSplice, *op.Error) {
 	return p, cmp.Or(err, sp.checkPaidFor(r), sp.checkPriced(r))
 }
 
-// checkPaidFor keeps a member's coins out of a channel that carries nothing, and that its hub is going to close.
+// checkPaidFor keeps coins out of a channel that carries nothing, and that its seller is going to close.
+// The seller knows what it is owed. The buyer can only infer it, and so needs more signs.
 func (sp *Splicer) checkPaidFor(r *op.RequestSplice) *op.Error {
-	if r.Amount > 0 && sp.isMember() && sp.host.Condition().Unpaid && sp.commits.Paid().Ours == 0 {
+	if r.Amount > 0 && sp.host.Condition().Unpaid && (sp.terms.Opener || sp.isMember() && sp.commits.Paid().Ours == 0) {
 		return op.Errorf(op.Conflict, "channel %v has not been paid for, and the hub will close it unless an invoice with buy_channel does that", sp.host.Alias())
 	}
 	return nil

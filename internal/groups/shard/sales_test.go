@@ -313,6 +313,17 @@ func TestASwapInPassesOverAChannelThatWasNeverPaidFor(t *testing.T) {
 	}
 }
 
+func TestAHubSplicesNothingIntoAChannelThatWasNeverPaidFor(t *testing.T) {
+	m := newMarket(t)
+	m.refuse(m.payer.Node, 1, firstAmount)
+	in := &op.QuoteSplice{Request: op.RequestSplice{Key: m.Key(), Channel: m.sold()[0].Alias, Amount: 100_000}}
+	for _, in.Admit = range []bool{false, true} {
+		rig.Equal(m.World, "code", rig.Ask[op.Error](m.hub, in).Code, op.Conflict)
+	}
+	m.succeeds(m.invoice(firstAmount))
+	rig.Ask[op.PriceSplice](m.hub, in)
+}
+
 func TestNoSpliceInIsAdmittedToAChannelThatWasNeverPaidFor(t *testing.T) {
 	m := newMarket(t)
 	m.refuse(m.payer.Node, 1, firstAmount)
