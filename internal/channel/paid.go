@@ -1,6 +1,8 @@
 package channel
 
 import (
+	"cmp"
+
 	"github.com/btcsuite/btcd/chainhash/v2"
 
 	"harborlane.example/spliced/internal/channel/commitments"
@@ -61,8 +63,21 @@ func (r *resolver) tellPaid() {
 		if len(c.commits.HTLCs()) > 0 || m.Reply && r.Progress.Kind == onchain.Ours && !c.Recovers() { // our numbers have it too, but are not sent once the close is final
 			m.Point, _ = c.commits.LocalPoints()
 		}
+		for _, id := range m.Offered {
+			m.Ranks = append(m.Ranks, rankOf(c.commits.Find(false, id), c.commits.HTLCs()))
+		}
 		c.raise(&events.Tell{Message: m})
 	}
+}
+
+// rankOf counts our other offers of an offer's hash whose outputs follow its own, in the order of BOLT 3.
+func rankOf(h *commitments.HTLC, all []*commitments.HTLC) (rank uint16) {
+	for _, o := range all {
+		if !o.Incoming && o.Hash == h.Hash && cmp.Or(cmp.Compare(o.Amount.Sat(), h.Amount.Sat()), cmp.Compare(o.Expiry, h.Expiry), cmp.Compare(o.ID, h.ID)) > 0 {
+			rank++
+		}
+	}
+	return rank
 }
 
 // tellUncollected gives a payer the preimages that no claim of ours will show it.
@@ -134,7 +149,7 @@ func ToldOfOffer(c *Channel, hash ln.Hash) bool {
 // takeTestimony keeps what the peer says of HTLCs that our state may lack, or may lack the end of.
 func (r *resolver) takeTestimony(m *lnwire.PaidHTLCs) {
 	if len(m.Offered) <= receiptPage {
-		r.closer.HearOfOffers(onchain.OpenOffers{IDs: m.Offered, Next: m.NextOffer})
+		r.closer.HearOfOffers(onchain.OpenOffers{IDs: m.Offered, Next: m.NextOffer, Ranks: m.Ranks[:min(len(m.Ranks), len(m.Offered))]})
 	}
 	preimages, shelved := map[uint64]*ln.Preimage{}, map[uint64]bool{}
 	for i := range m.HTLCs {

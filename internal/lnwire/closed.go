@@ -27,6 +27,8 @@ type PaidHTLCs struct {
 	// Offered is empty, or has the ids of the sender's HTLCs that are still in a commitment. NextOffer is then its next id.
 	Offered   []uint64
 	NextOffer uint64
+	// Ranks is empty, or says for each of the Offered how many with its hash have later outputs in the sender's commitment.
+	Ranks []uint16
 	Extension
 }
 
@@ -72,6 +74,9 @@ func (m *PaidHTLCs) layout(c *Coder) {
 	if c.Record(13, len(m.Offered) > 0) {
 		List(c, &m.Offered, 8, func(c *Coder, id *uint64) { c.U64(id) })
 		c.U64(&m.NextOffer)
+	}
+	if c.Record(15, len(m.Ranks) > 0) {
+		List(c, &m.Ranks, 2, func(c *Coder, rank *uint16) { c.U16(rank) })
 	}
 }
 

@@ -2,6 +2,7 @@ package onchain_test
 
 import (
 	"crypto/sha256"
+	"fmt"
 	"testing"
 	"time"
 
@@ -219,9 +220,9 @@ func (w *town) addRouter() (link, behind *rig.End) {
 	return w.Open(router, rig.Capacity, 0, w.hub)[0], w.Open(router, rig.Capacity, rig.Half.Msat(), second)[0].Far
 }
 
-func (w *town) payAgainThrough(link, behind *rig.End, p *rig.Payment) {
+func (w *town) payAgainThrough(link, behind *rig.End, p *rig.Payment, finalDelta uint32) {
 	behind.Call(&op.Pay{
-		Key: w.Key(), Payee: w.payee.ID, Hash: p.Preimage.Hash(), Secret: sha256.Sum256(p.Preimage[1:]), Amount: stake.Msat(), FinalDelta: 200,
+		Key: w.Key(), Payee: w.payee.ID, Hash: p.Preimage.Hash(), Secret: sha256.Sum256(p.Preimage[1:]), Amount: stake.Msat(), FinalDelta: finalDelta,
 		Hints: [][]ln.Hop{{link.Far.Hint(), w.payee.Hint()}},
 	})
 	w.Advance(time.Second)
@@ -229,13 +230,40 @@ func (w *town) payAgainThrough(link, behind *rig.End, p *rig.Payment) {
 
 func TestOneReceiptCollectsOneOfTwoHTLCsInAClose(t *testing.T) {
 	t.Parallel()
+	taken, refused := twoHTLCsInAClose(t, 200, func(*lnwire.PaidHTLCs) {})
+	require.ElementsMatch(t, []op.PaymentStatus{op.PaymentSucceeded, op.PaymentFailed}, []op.PaymentStatus{taken, refused})
+}
+
+func TestAReceiptCollectsItsOwnOfTwoHTLCsInAClose(t *testing.T) {
+	t.Parallel()
+	// Outputs of one script and amount are in the order of their expiries, and then of their ids.
+	for _, refusedDelta := range []uint32{190, 200, 210} {
+		t.Run(fmt.Sprint(refusedDelta), func(t *testing.T) {
+			t.Parallel()
+			taken, refused := twoHTLCsInAClose(t, refusedDelta, func(*lnwire.PaidHTLCs) {})
+			require.Equal(t, op.PaymentSucceeded, taken)
+			require.Equal(t, op.PaymentFailed, refused)
+		})
+	}
+}
+
+func TestFalseRanksSpareAPeerNoHTLC(t *testing.T) {
+	t.Parallel()
+	for _, ranks := range [][]uint16{nil, {7}, {9, 9}, {1, 1, 1}} {
+		taken, refused := twoHTLCsInAClose(t, 190, func(m *lnwire.PaidHTLCs) { m.Ranks = ranks })
+		require.ElementsMatch(t, []op.PaymentStatus{op.PaymentSucceeded, op.PaymentFailed}, []op.PaymentStatus{taken, refused})
+	}
+}
+
+// twoHTLCsInAClose has two payers of one invoice come by a routing peer, whose word the edit changes.
+func twoHTLCsInAClose(t *testing.T, refusedDelta uint32, edit func(*lnwire.PaidHTLCs)) (taken, refused op.PaymentStatus) {
 	w := newTownWith(t, rig.Options{Alone: true}, rig.Options{})
 	link, behind := w.addRouter()
 	old := w.hub.Backup()
 	p := link.Hold(w.payee, stake.Msat())
 	w.Advance(3 * time.Second)
 	w.payee.Out.HoldAt(lnwire.TypeUpdateFailHTLC)
-	w.payAgainThrough(link, behind, p)
+	w.payAgainThrough(link, behind, p, refusedDelta)
 	require.Equal(t, 2, link.View().HTLCs)
 	link.Wire.Cut()
 	w.payee.Out.Release()
@@ -243,10 +271,11 @@ func TestOneReceiptCollectsOneOfTwoHTLCsInAClose(t *testing.T) {
 	w.settleHeld(p)
 	w.hub.RollBack(old)
 	w.hub.Recover()
+	rig.Edit(link.Out, edit)
 	w.Heal()
 	w.Mine(10)
 	w.Mine(520 + 2*w.window())
-	require.ElementsMatch(t, []op.PaymentStatus{op.PaymentSucceeded, op.PaymentFailed}, []op.PaymentStatus{w.status(link, p), w.status(behind, p)})
+	return w.status(link, p), w.status(behind, p)
 }
 
 func TestAReceiptCollectsNothingFromASecondPayerOnTheSameChannel(t *testing.T) {
@@ -258,7 +287,7 @@ func TestAReceiptCollectsNothingFromASecondPayerOnTheSameChannel(t *testing.T) {
 	w.Advance(15 * time.Second)
 	p.Succeeds()
 	w.payee.Wire.Cut()
-	w.payAgainThrough(link, behind, p)
+	w.payAgainThrough(link, behind, p, 200)
 	require.Equal(t, 1, link.View().HTLCs)
 	w.hub.RollBack(old)
 	w.hub.Recover()

@@ -36,3 +36,9 @@ func TestOpenBugAPayeeThatForgetsItsReceiptsEarlyCostsARestoredHubAForward(t *te
 	status := w.status(w.payer, p)
 	openbugs.Expect(t, "backups-8", status == op.PaymentSucceeded, "the hub collects what it has paid", status)
 }
+
+func TestOpenBugAPeerThatGivesNoRanksHasTheWrongHTLCOfACloseCollected(t *testing.T) {
+	t.Parallel()
+	_, refused := twoHTLCsInAClose(t, 190, func(m *lnwire.PaidHTLCs) { m.Offered, m.Ranks = nil, nil }) // as 0.4.0 does
+	openbugs.Expect(t, "unlisted-7", refused == op.PaymentFailed, "a refused payer is refunded", refused)
+}

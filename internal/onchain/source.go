@@ -29,10 +29,26 @@ type OpenOffers struct {
 	IDs []uint64 `cbor:"1,keyasint,omitzero"`
 	// Next is the first id on which it says nothing.
 	Next uint64 `cbor:"2,keyasint,omitzero"`
+	// Ranks is as in lnwire.PaidHTLCs. It only orders the outputs of one hash, and rules none out.
+	Ranks []uint16 `cbor:"3,keyasint,omitzero"`
 }
 
 func (o *OpenOffers) mayHold(s Source) bool {
 	return s.Channel == 0 || s.HTLC >= o.Next || slices.Contains(o.IDs, s.HTLC)
+}
+
+// paidFirst takes the outputs of one payment hash, and moves those that a payee's tag names to the front. A payout collects the first that fits.
+func (c *Closer) paidFirst(outputs []*output, preimage ln.Preimage) []*output {
+	var paid []*output
+	offers := &c.state.PeersOffers
+	for _, h := range c.state.PaidIncoming {
+		if i := slices.Index(offers.IDs, h.ID); h.Preimage == preimage && i >= 0 && i < len(offers.Ranks) && int(offers.Ranks[i]) < len(outputs) {
+			if o := outputs[len(outputs)-1-int(offers.Ranks[i])]; !slices.Contains(paid, o) {
+				paid = append(paid, o)
+			}
+		}
+	}
+	return append(paid, slices.DeleteFunc(outputs, func(o *output) bool { return slices.Contains(paid, o) })...)
 }
 
 // HearOfOffers keeps the first such word. The peer's HTLCs no longer change.

@@ -146,8 +146,8 @@ func (t *turn) readUnread() {
 		t.takeTestified(find)
 	}
 	t.placeCosigned()
-	t.findYounger(untried)
 	t.findPaidIncoming(forwards[t.triedForwards-taken : t.triedForwards])
+	t.findYounger(untried)
 }
 
 // youngerAmounts has those of the outputs that a lost forward could explain.

@@ -79,7 +79,7 @@ func (t *turn) findYounger(forwards []ln.Preimage) {
 	for i := 0; i < len(forwards) && len(open) > 0; i++ {
 		hash := forwards[i].Hash()
 		for _, mark := range t.marks(hash) {
-			for _, o := range open[string(mark)] {
+			for _, o := range t.paidFirst(open[string(mark)], forwards[i]) {
 				t.result.Younger = append(t.result.Younger, Younger{o.OutPoint.Index, hash, o.Amount})
 			}
 			delete(open, string(mark))

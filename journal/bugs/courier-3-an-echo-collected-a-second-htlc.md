@@ -13,4 +13,4 @@
 
 **Cost.** About 40 stored bytes for each lost forward that a close holds.
 
-**Left, as part of unlisted-7.** Two HTLCs of one hash in one close have the same script, so the one that the hub claims may be the refused payer's. The peer would have to say which output has which id. That was not tried.
+**Left, as part of unlisted-7.** Two HTLCs of one hash in one close have the same script, so the one that the hub claims may be the refused payer's. A spliced peer [now says which is which](restore-7-an-old-receipt-collects-from-a-second-payer.md#two-htlcs-in-one-close).

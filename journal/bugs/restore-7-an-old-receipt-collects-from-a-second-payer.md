@@ -22,3 +22,17 @@ A channel that is younger than the backup is found under a new alias. So a chann
 
 **No fix is possible** if the payee is not spliced or runs 0.4.0. It keeps no tag, and nothing else that it shows depends on the payer: `TestOpenBugAnOldReceiptWithNoTagCollectsFromASecondPayer`.
 The same holds if the hub reads a payee's claim on chain before that payee has connected. Waiting for its word would let an absent payee cost the hub the forward.
+
+## Two HTLCs in one close
+
+Two payers can come by one routing peer. In its commitment their HTLCs have the same script, and the hub claimed the first output. If the refused payer's had the earlier expiry, that payer paid and the other was refunded.
+
+The payee's tag already names the HTLC's id. The peer's `paid_htlcs` now gives each id's rank among the outputs of its hash, and the channel offers the named output to the matching first (`paidFirst`).
+An output's index would differ between a splice's candidates, and a rank does not. Ranks count from the last output, so that dust moves none. They only order the outputs, so a false one rules none out.
+
+**Tests.** `TestAReceiptCollectsItsOwnOfTwoHTLCsInAClose` and `TestFalseRanksSpareAPeerNoHTLC`.
+
+**Cost.** 2 bytes for each offered HTLC in that message, which a restored hub stores. The hub needs format 8.
+
+**What remains.** A peer of another implementation or of 0.4.0 gives no ranks, and the commitment has the same bytes whichever payer has the first output. So no fix is possible there: `TestOpenBugAPeerThatGivesNoRanksHasTheWrongHTLCOfACloseCollected`.
+The same holds if the hub reads the close before the peer has spoken, since waiting could cost it the forward. Ranks can also be off if a third HTLC of that hash was not yet signed for, or in a commitment of the hub's own, whose scripts differ by expiry. Those two cases were not tried.
