@@ -19,6 +19,8 @@ func (l *offer) Addressee(d *slot.Directory) (slot.Slot, bool) {
 	return d.OfKey(nameKey(l.Channel)), true
 }
 
+func (l *taggedKeysend) Addressee(d *slot.Directory) (slot.Slot, bool) { return d.OfKey(l.tag()), true }
+
 // These go to a channel.
 func (l *resolution) Addressee(d *slot.Directory) (slot.Slot, bool)  { return d.OfID(l.HTLC.Channel) }
 func (l *unsealed) Addressee(d *slot.Directory) (slot.Slot, bool)    { return d.OfID(l.HTLC.Channel) }

@@ -101,6 +101,7 @@ func init() {
 		723: &publicNaming{},
 		825: &paidResult{},
 		840: &termedPart{},
+		841: &taggedKeysend{},
 	})
 }
 
@@ -120,6 +121,8 @@ func (sw *Switch) Receive(from group.Index, letter Letter) {
 		sw.receiveIfSeeing(l, partTerms{})
 	case *termedPart:
 		sw.receiveIfSeeing(l.Part, l.Terms)
+	case *taggedKeysend:
+		sw.checkTag(l)
 	case *resolution:
 		sw.clearer.redeem(l.Voucher, sw.slotOf(l.HTLC.Channel), htlc.PaymentID{}, func() { sw.carrier.resolve(from, l) })
 	case *secondCopy:

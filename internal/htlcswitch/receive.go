@@ -114,14 +114,11 @@ func (sw *Switch) loadSets() {
 
 // arrive runs on the shard of the HTLC's channel.
 func (sw *Switch) arrive(from upstream, in *htlc.Incoming, payload *onion.Payload) *onion.Failure {
-	to := sw.shardOf(in.Hash[:])
 	switch {
 	case in.Amount+in.ExtraFee < payload.Amount:
 		return &onion.Failure{Code: onion.FinalIncorrectAmount, Amount: uint64(in.Amount)}
 	case in.Expiry < payload.Expiry:
 		return &onion.Failure{Code: onion.FinalIncorrectExpiry, Height: in.Expiry}
-	case in.Refuse || sw.congested(to):
-		return &onion.Failure{Code: onion.TemporaryNodeFailure, Cause: refusalCause(in)}
 	}
 	p := &part{
 		From: from, Hash: in.Hash, Amount: in.Amount, Stated: payload.Amount, Total: payload.Amount,
@@ -130,7 +127,16 @@ func (sw *Switch) arrive(from upstream, in *htlc.Incoming, payload *onion.Payloa
 	if data := payload.Payment; data != nil {
 		p.Secret, p.Total = &data.Secret, data.Total
 	}
-	sw.deliver(to, p.letter(partTerms{Seller: in.Seller, Set: payload.Set}))
+	terms := partTerms{Seller: in.Seller, Set: payload.Set}
+	to, letter := sw.shardOf(in.Hash[:]), p.letter(terms)
+	if sw.isTaggedKeysend(p, terms) {
+		tagged := &taggedKeysend{p}
+		to, letter = sw.shardOf(tagged.tag()), tagged
+	}
+	if in.Refuse || sw.congested(to) {
+		return &onion.Failure{Code: onion.TemporaryNodeFailure, Cause: refusalCause(in)}
+	}
+	sw.deliver(to, letter)
 	return nil
 }
 
@@ -143,13 +149,6 @@ func (sw *Switch) receive(p *part, terms partTerms) {
 	}
 	if inv == nil || !inv.accepts(p, sw.blocksLeft(p.Expiry)) {
 		sw.fail(p.From, p.rejection())
-		return
-	}
-	tagKey := sw.keysendTagKey(inv)
-	if tagKey != nil && sw.env.Get(tagKey) != nil {
-		repeat := p.rejection()
-		repeat.Cause = onion.CauseRepeated
-		sw.fail(p.From, repeat)
 		return
 	}
 	if terms.Seller != nil && !inv.orderedFrom(*terms.Seller) { // It may yet be paid another way.
@@ -180,9 +179,7 @@ func (sw *Switch) receive(p *part, terms partTerms) {
 		sw.giveBack(s, (*part).rejection)
 		return
 	case complete && inv.Preimage != nil:
-		if sw.claim(inv, s); tagKey != nil {
-			sw.env.Put(tagKey, []byte{0})
-		}
+		sw.claim(inv, s)
 		return
 	case complete:
 		_, inv.Received = s.sum()
@@ -201,24 +198,21 @@ func (sw *Switch) receive(p *part, terms partTerms) {
 // keysendInvoice makes up the invoice for a part that brings its own preimage and is the whole
 // payment. It is stored only once it is paid.
 func (sw *Switch) keysendInvoice(p *part) *invoice {
-	if p.Keysend == nil || p.Keysend.Hash() != p.Hash || p.Stated < p.Total || sw.prunedInvoice(p.Hash) != nil {
+	if !p.isWholeKeysend() || sw.prunedInvoice(p.Hash) != nil {
 		return nil
 	}
+	return sw.impliedInvoice(p)
+}
+
+func (p *part) isWholeKeysend() bool {
+	return p.Keysend != nil && p.Keysend.Hash() == p.Hash && p.Stated >= p.Total
+}
+
+func (sw *Switch) impliedInvoice(p *part) *invoice {
 	return &invoice{
 		Hash: p.Hash, Preimage: p.Keysend, Amount: p.Total, FinalDelta: MinFinalDelta,
 		Status: op.InvoiceOpen, Keysend: true, Created: sw.env.Now(),
 	}
-}
-
-// keysendTagKey is nil unless the invoice is a keysend's with a tag that this shard can keep. On a node of one shard that is every tag.
-func (sw *Switch) keysendTagKey(inv *invoice) []byte {
-	if !inv.Keysend || format.Active() < 8 || !inv.Preimage.Tagged(sw.cfg.Ring.NodeID()) {
-		return nil
-	}
-	if tag := inv.Preimage[:len(ln.KeysendTag{})]; sw.shardOf(tag) == sw.env.Self() {
-		return append([]byte(keyspace.KeysendTags), tag...)
-	}
-	return nil
 }
 
 func (inv *invoice) accepts(p *part, blocksLeft int64) bool {

@@ -10,7 +10,7 @@ func init() {
 	keyspace.Declare(keyspace.Invoices, new(invoice))
 	keyspace.Declare(keyspace.Bindings, keyspace.Bytes("the digest of a request, and any salt"))
 	keyspace.Declare(keyspace.TwinBindings, keyspace.Bytes("the digest of a request"))
-	keyspace.Declare(keyspace.KeysendTags, keyspace.Bytes("a zero, for a keysend that we were paid"))
+	keyspace.Declare(keyspace.KeysendTags, keyspace.Bytes("the start of the hash of the first keysend with that tag"))
 	keyspace.Declare(keyspace.InvoiceKeys, keyspace.Bytes("a payment hash"))
 	keyspace.Declare(keyspace.PrunedPayments, keyspace.Bytes("a zero, for a payment that succeeded"))
 	keyspace.Declare(keyspace.PrunedInvoices, keyspace.Bytes("the last status of an invoice that was paid or had a key"))

@@ -31,7 +31,11 @@ A keysend leaves nothing on chain, and a preimage that came from the key alone [
 But half a preimage is enough for each purpose. One half is now a tag that comes from the request, and the other is salted. The payee stores the tags that it was paid, and refuses a repeat with a cause, which the payer reports as `unknown`.
 `TestAKeysendThatIsRetriedAfterARecoveryIsNotPaidAgain` shows it.
 
-It costs the payee a hash for each keysend, and a row of 19 bytes for each that had a key. Against a peer that saw the first payment, the repeat's preimage has 128 secret bits. Both ends need format 8.
+It costs the payee a hash for each keysend, and a row of 26 bytes for each that had a key. Against a peer that saw the first payment, the repeat's preimage has 128 secret bits. Both ends need format 8.
+
+At first only the shard of the hash looked at the tag, and it could keep only its own tags. So a payee of several shards took most repeats. A tagged keysend now goes by the shard of its tag,
+which passes on only the first hash that it sees (`htlcswitch/keysendtag.go`). See `TestAPayeeOfSeveralShardsRefusesAKeysendThatIsRetriedAfterARecovery`.
+That costs one more letter, and needs that shard to be up. The tag is stored before the payment is taken. So if the hash's shard then refuses it and its payer is restored, the retry reads `unknown` though nothing was paid.
 
 ## What an attack on the fix found
 
@@ -57,6 +61,6 @@ It costs a payment that was first asked for during the halt a new key, and needs
 **No fix is possible for a key that first returns after `recover`**, unless somebody else has kept it (`TestOpenBugAPaymentToAnAddressThatIsRetriedAfterARecoveryIsMadeAgain`). The disk and the request have the same bytes whether the lost state paid under that key or never saw it,
 and one must be refused while the other must be paid. A Lightning address's server gives a new invoice at each call, and LNURL has no field by which it would know a repeat. Another implementation or an earlier release keeps no keysend's tag.
 
-Two narrower cures were not built. A spliced hub could keep the tags of its phones' payments to addresses. And a hub that is itself a keysend's payee could ask the tag's shard, which is often not the hash's.
+One narrower cure was not built: a spliced hub could keep the tags of its phones' payments to addresses.
 
 An opening with no push is made again, and costs its fee. The restore has closed the first channel, so its caller still ends with one. The wallet does not see a younger channel that the peer funded, or follow one through a splice.

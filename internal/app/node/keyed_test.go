@@ -377,6 +377,32 @@ func TestAKeysendThatIsRetriedAfterARecoveryIsNotPaidAgain(t *testing.T) {
 	require.NoError(t, paid(send("l")))
 }
 
+func TestAPayeeOfSeveralShardsRefusesAKeysendThatIsRetriedAfterARecovery(t *testing.T) {
+	s := newStage(t)
+	payee := s.Node("payee", rig.Options{Hub: true, Shards: 4})
+	send := func(key string) error {
+		return paid(s.machine().Keysend(t.Context(), &Keysend{Key: key, Payee: payee.ID, Amount: 1000}))
+	}
+	s.Fund([]*rig.Node{s.hub, payee}, rig.Coin, rig.Coin, rig.Coin)
+	s.Open(s.hub, rig.Capacity, 0, payee)
+	backup, keys := s.hub.Backup(), []string{"a", "b", "c", "d", "e", "f"}
+	for _, key := range keys {
+		require.NoError(t, send(key))
+	}
+	s.hub.RollBack(backup)
+	s.hub.Recover()
+	payee.Crash()
+	s.Heal()
+	s.Mine(6)
+	s.Open(s.hub, rig.Capacity, 0, payee)
+	for _, key := range keys {
+		again, err := s.machine().Keysend(t.Context(), &Keysend{Key: key, Payee: payee.ID, Amount: 1000})
+		require.NoError(t, err)
+		require.Equal(t, op.PaymentUnknown, again.Status)
+	}
+	require.NoError(t, send("new"))
+}
+
 func TestAKeysendThatIsRetriedAcrossARecoveryIsNeverSent(t *testing.T) {
 	s := newStage(t)
 	send := func(key string) error {
