@@ -87,6 +87,7 @@ func (r *resolver) advance() (wake time.Time) {
 	if points := c.greeting.points; points != nil {
 		r.closer.RecallPoints(*points)
 	}
+	r.hearRecalledOffers()
 	if !c.Settles {
 		r.closer.ExpectNoAcknowledgement()
 	}

@@ -24,11 +24,14 @@ type peerPoints struct {
 	HTLC    curve.Point `cbor:"3,keyasint"`
 	Delayed curve.Point `cbor:"4,keyasint"`
 	Delay   uint16      `cbor:"5,keyasint"`
+	// Offers are the channel.OwnOffers.
+	Offers []onchain.Testimony `cbor:"6,keyasint,omitempty"`
 }
 
 // give passes them to their channel, or to its stand-in.
 func (p *peerPoints) give(e *entry) {
 	channel.RecallPoints(e.Channel, p.Points)
+	channel.RecallOffers(e.Channel, p.Offers)
 	channel.RecallBasepoints(e.Channel, p.HTLC, p.Delayed, p.Delay)
 }
 
@@ -68,6 +71,9 @@ func (c *custody) pointsOf(id ln.ChannelID) *peerPoints {
 // maxPointed is how many channels' points fit in a blob, beside half of maxBackups.
 const maxPointed = 160
 
+// Up to maxOffering channels leave room for maxOffers each. The points of any more come first.
+const maxOffering, maxOffers = 16, 16
+
 func (e *entry) mayAddToBlob() bool {
 	r := e.remote
 	return e.isBackedUp && e.Online() && r.conn.Init.Has(lnwire.ProvideStorage) && format.Active() >= 8 && len(r.custody.held) <= maxBackups/2
@@ -79,12 +85,20 @@ func (s *peerStorage) backUpPoints(e *entry) {
 	if !e.Foreign || !e.HasHTLCs() || !e.mayAddToBlob() {
 		return
 	}
-	now, c := peerPoints{e.ID, channel.PeerPoints(e.Channel), e.Remote.HTLC, e.Remote.Delayed, e.Remote.Delay}, &r.custody
-	if slices.Contains(c.points, now) {
+	now, c := peerPoints{e.ID, channel.PeerPoints(e.Channel), e.Remote.HTLC, e.Remote.Delayed, e.Remote.Delay, nil}, &r.custody
+	if len(c.points) < maxOffering {
+		now.Offers = channel.OwnOffers(e.Channel, maxOffers)
+	}
+	if held := c.pointsOf(e.ID); held != nil && held.Points == now.Points && slices.Equal(held.Offers, now.Offers) {
 		return
 	}
 	c.points = append(slices.DeleteFunc(c.points, func(p peerPoints) bool { return p.Channel == e.ID }), now)
 	c.points = c.points[max(0, len(c.points)-maxPointed):]
+	if len(c.points) > maxOffering {
+		for i := range c.points {
+			c.points[i].Offers = nil
+		}
+	}
 	r.conn.Out = append(r.conn.Out, &lnwire.PeerStorage{Blob: s.sealBackups(r)})
 }
 
