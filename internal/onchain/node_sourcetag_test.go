@@ -272,7 +272,10 @@ func twoHTLCsInAClose(t *testing.T, refusedDelta uint32, edit func(*lnwire.PaidH
 	w.hub.RollBack(old)
 	w.hub.Recover()
 	rig.Edit(link.Out, edit)
-	w.Heal()
+	for _, e := range []*rig.End{w.payer, w.payee, link} { // Heal would end the edit
+		e.Wire.Connect()
+	}
+	w.Run()
 	w.Mine(10)
 	w.Mine(520 + 2*w.window())
 	return w.status(link, p), w.status(behind, p)
