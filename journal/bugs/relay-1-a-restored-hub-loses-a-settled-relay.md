@@ -7,7 +7,10 @@ An index by channel would repeat fewer, and cost every relay another record. `Te
 **Fixed for a spliced routing peer.** It keeps a receipt for each forward that came with a [source tag](restore-7-an-old-receipt-collects-from-a-second-payer.md), and repeats those as a payee does. That costs it 75 bytes for each, until its channel's next splice. `TestASplicedRoutingPeerRepeatsThePreimagesThatARestoredHubHasLost`.
 
 **Inherent with any other, after a restore of the whole hub.** Such a peer gives a preimage once, and no standard message asks for it again after the HTLC is gone. If the payer was offline until the restore,
-nobody that the hub can ask has it. The hub could put such preimages in the peer storage of its routing peers, but that is optional for them, holds 64 KB and may be written once a minute,
-so it would narrow the loss and not end it. It was not built. `TestOpenBugRelay1ARestoredHubCollectsForPartsThatALostStateSettled`.
+nobody that the hub can ask has it. `TestOpenBugRelay1ARestoredHubCollectsForPartsThatALostStateSettled`.
+
+**Peer storage was tried, and given up.** We kept each channel's latest preimages in our backup with its routing peer, and read them back as that peer's receipts. With no other traffic the hub then collected.
+But the loss needs a payer that stays away, and other forwards push its preimage out meanwhile. With 16 kept, 1,000 later forwards over the two routing peers lost the payment again, and sent 3.3 MB of backups.
+With 400 kept, which is 40 KB of the 64 KB allowed, 1,000 forwards sent 31 MB, since each commitment repeats the whole backup. Keeping only the preimages of absent payers would need a letter from the payer's shard for each forward, and was not built.
 
 Plain forwards are [override-2](override-2-the-payers-shard-forgets-a-preimage.md).

@@ -12,4 +12,11 @@ They now go beside the [points in our backup with that peer](foreign-1-a-restore
 **Nor is one possible for the other two cases** with such a peer. An HTLC of our own later commitment can be spent only with the peer's signature. That was only in the lost state, it cannot be made without the peer's key,
 and no standard message asks for it once the channel has closed. Our own cancelled payment can be taken back only with its script, which has its hash. The chain shows only a digest of that script, and no standard message repeats an HTLC that has been signed for.
 
-A peer that keeps our backup could hold some of both, and that was not built. It would seldom help: a node mostly closes because its peer is away, and a backup holds 64 KB and may be written once a minute. See `TestOpenBugARestoredHubCannotSpendTheHTLCsOfItsOwnCommitmentUnlessThePeerSignsAgain` and `TestOpenBugARestoredNodeLeavesItsOwnCancelledPaymentIfThePeerGivesNoTerms`.
+See `TestOpenBugARestoredHubCannotSpendTheHTLCsOfItsOwnCommitmentUnlessThePeerSignsAgain` and `TestOpenBugARestoredNodeLeavesItsOwnCancelledPaymentIfThePeerGivesNoTerms`.
+
+**Our own cancelled payment is fixed** for another implementation that keeps our backup. The backup has the terms of a channel's 16 oldest such payments, and a restored node reads them as it would a spliced peer's word (`channel/ownoffers.go`).
+It has none once that peer has 16 channels with points in it. That costs about 70 bytes for each payment in flight, and at times one more `peer_storage`.
+See `TestARestoredNodeTakesBackItsCancelledPaymentByItsBackupWithThePeer` and `TestARestoredNodeLeavesItsPayeeAPaymentThatItsBackupWithThePeerHas`. It was not run against Core Lightning, and a keeper may be a minute behind.
+The first of those tests passed at first with no fix, because its payee had refused the payment.
+
+Such a peer could also keep its signatures for our commitment, and that was not tried. It would seldom help, since a node mostly closes because its peer is away.

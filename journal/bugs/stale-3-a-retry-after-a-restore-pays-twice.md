@@ -63,4 +63,6 @@ and one must be refused while the other must be paid. A Lightning address's serv
 
 One narrower cure was not built: a spliced hub could keep the tags of its phones' payments to addresses.
 
+A debt can still match a lost funding of dozens of repayments, whose lock time has every bit set: `TestOpenBugAFundingOfDozensOfRepaymentsPassesForAnother`. No cure was tried. A limit on the repayments in one funding would make it rarer, and an output that names them would end it.
+
 An opening with no push is made again, and costs its fee. The restore has closed the first channel, so its caller still ends with one. The wallet does not see a younger channel that the peer funded, or follow one through a splice.
