@@ -10,9 +10,9 @@ Each ranked bug of 0.4.0 is fixed unless this table names it. Rank 1 is the wors
 | Rank | Bugs | Fixed | Narrowed, and still open | Given up | Not reached |
 | --- | --- | --- | --- | --- | --- |
 | 1 | 41 | 41 |  |  |  |
-| 2 | 122 | 85 | backups-8, unlisted-7, push-1, stale-3, backups-5, servers-16, light-1, servers-7, light-2, unlisted-22, unlisted-15, known-25, unlisted-4, manual-6, unlisted-24, manual-5, manual-24, unlisted-19, flakes-4, unlisted-30, unlisted-31, relay-1, stale-1 | reserve-2, known-22, unlisted-13, known-4, known-21, surge-2, unlisted-29, window-3, money-5, known-5, unlisted-5 | unlisted-27, operator-11, unlisted-8 |
-| 3 | 67 | 55 | unlisted-36, unlisted-37, unlisted-38, unlisted-39, unlisted-40, unlisted-46 |  | payments-4, merge-1, relay-5, override-6, field-5, manual-17 |
-| 4 | 63 | 37 | seams-7, seams-1, joints-2, wallet-11, replicas-10, suspects-22, unlisted-47 | unlisted-33, probe-4, unlisted-42, unlisted-43 | unlisted-28, ci-2, vault-5, unlisted-48, known-10, known-26, flakes-2, flakes-3, flakes-9, manual-14, manual-16, manual-18, manual-19, manual-21, unlisted-23 |
+| 2 | 122 | 87 | backups-8, unlisted-7, push-1, stale-3, servers-16, light-1, servers-7, light-2, unlisted-22, unlisted-15, known-25, unlisted-4, manual-6, unlisted-24, manual-5, manual-24, unlisted-19, unlisted-30, unlisted-31, relay-1, stale-1 | reserve-2, known-22, unlisted-13, known-4, known-21, surge-2, unlisted-29, window-3, money-5, known-5, unlisted-5 | unlisted-27, operator-11, unlisted-8 |
+| 3 | 67 | 61 | unlisted-36, unlisted-37, unlisted-40 |  | payments-4, field-5, manual-17 |
+| 4 | 63 | 43 | seams-1, joints-2, wallet-11, suspects-22, unlisted-47 | unlisted-33, probe-4, unlisted-42, unlisted-43 | unlisted-28, vault-5, unlisted-48, known-10, known-26, flakes-2, flakes-3, flakes-9, manual-16, manual-18, unlisted-23 |
 
 A bug is given up if a cure was built and failed, or was worse than the bug. Most such cures were small, so a larger design may still work.
 
@@ -93,6 +93,7 @@ Some earlier bugs have some of those names too. Those that are open are in [the 
 | [checks-5, checks-6, checks-9 and checks-10](checks-6-repeats-and-overrides.md) | the simulator played no second payer, and few overrides |
 | [checks-24](checks-24-an-expected-failure-that-no-list-shows.md) | an expected failure that no list shows |
 | [ci-1](ci-1-allocations-under-the-race-detector.md) | a count of allocations failed under the race detector |
+| [ci-2](ci-2-a-far-node-never-learns-of-a-channel.md) | a far node never learns of a public channel |
 | [ci-3](ci-3-a-spare-group-is-taken-for-blind.md) | the simulator takes a spare group's leader for blind |
 | [claims-1, suspects-11](claims-1-a-witness-decided-who-was-paid.md) | a witness decided who had an HTLC's money |
 | [claims-2, roots-7](claims-2-a-refunded-forward-was-repaid.md) | a hub repaid or conceded a forward whose payer it had refunded |
@@ -138,6 +139,7 @@ Some earlier bugs have some of those names too. Those that are open are in [the 
 | [connectors-10](connectors-10-an-output-under-core-lightnings-dust-limit.md) | a cooperative close is forced if Core Lightning owns 354 to 545 sat |
 | [connectors-11](connectors-11-a-rate-from-a-past-spike.md) | a rate from a past spike stops a channel with Core Lightning |
 | [connectors-12](connectors-12-limited-user.md) | with btcd's limited user the fallback is never used |
+| [cooper-1](cooper-1-a-waiting-close-holds-the-coins.md) | a close that waited held the coins that another's claim needed |
 | [core lead](core-crowd-withholds-signatures-in-turn.md) | members that withhold their input signatures in turn use up the others' candidates and the hub's coins |
 | [core-1](core-1-one-txid-with-two-balances.md) | a peer takes a whole standard splice-in |
 | [core-2](core-2-parked-commitment.md) | a peer parks a cheap commitment in the mempool, and an HTLC is both collected and taken back |
@@ -177,6 +179,8 @@ Some earlier bugs have some of those names too. Those that are open are in [the 
 | [feints-3](feints-3-a-steady-market-closes-a-phone.md) | a steady market closes the small channel of a phone whose hub is away for an hour |
 | [feints-4](feints-4-a-phones-early-close-is-not-paid-for.md) | a phone that has coins closes early, and does not pay for it |
 | [feints-5](feints-5-a-members-standard-splice-is-not-raced.md) | a hub does not pay at once for the standard splice of a peer that offers settlements |
+| [ferry-2](ferry-2-a-phones-coins-are-shared.md) | a phone spent the coin that one of its claims needed |
+| [ferry-3](ferry-3-small-claims-use-up-a-run.md) | small claims used up every run, and the large one was never sent |
 | [field-1](field-1-yesterdays-fee.md) | a woken phone claims at the rate of the day that it fell asleep |
 | [field-2](field-2-slow-block-never-arrives.md) | a block that takes over 30 s to download is never read |
 | [field-3](field-3-a-dear-commitment-stays.md) | after a spike an idle channel keeps its dear commitment for good |
@@ -198,6 +202,7 @@ Some earlier bugs have some of those names too. Those that are open are in [the 
 | [flakes-9](flakes-9-the-simulations-starve-the-real-clock.md) | without the race detector, CI ran the real-clock tests beside the simulations |
 | [flakes-10](flakes-10-a-cheat-waits-as-long-as-its-test.md) | the tests of penalties on btcd fail now and then |
 | [flakes-11](flakes-11-a-child-keeps-the-lock.md) | a phone that has just stopped cannot start again, if its app is starting another program |
+| [flakes-12](flakes-12-an-old-failure-leaves-a-sound-server.md) | an old failure makes a node leave a sound chain server for a stalled one |
 | [foreign-1, foreign-2, foreign-5](foreign-1-a-restored-hub-and-other-implementations.md) | a restored hub did not get what it needed from lnd and Core Lightning |
 | [foreign-3](foreign-3-a-busy-close-with-lnd-hangs.md) | a cooperative close of a busy channel with lnd hung |
 | [foreign-6](foreign-6-spendable-ignored-two-limits.md) | `spendable_msat` promised what a channel with another implementation refused |
@@ -337,9 +342,27 @@ Some earlier bugs have some of those names too. Those that are open are in [the 
 | [manual-2](manual-2-connect-lifts-the-limits-on-theft.md) | `spliced connect` silently lifts the limits on theft |
 | [manual-6](manual-6-an-upgraded-hub-keeps-a-short-delta.md) | an upgraded hub keeps a CLTV delta of 80 |
 | [manual-7, manual-8, manual-10, manual-13, manual-15, manual-17, manual-22, manual-23, fringe-7](manual-7-pages-that-contradict-each-other.md) | pages that contradict each other or the code |
+| [manual-14, manual-18, manual-19, manual-21, unlisted-44](manual-14-promises-that-had-become-weaker.md) | promises that had become weaker |
+| [manual-17, unlisted-17](manual-17-answers-that-cannot-be-final.md) | answers that cannot be final |
 | [manual-24](manual-24-a-merchant-forwards.md) | a merchant's settings turn on forwarding |
+| [mason-1](mason-1-a-restore-is-dated-too-early.md) | a restore was redated to before it happened |
+| [mason-7](mason-7-a-second-override-changes-an-old-row.md) | a second override changed the row of the first |
 | [mempool-1](mempool-1-a-full-cluster-stops-a-settlements-bump.md) | a full cluster stops a settlement's automatic bump |
 | [merge-1](merge-1-an-override-loses-an-emptied-shards-totals.md) | an override loses the forwarding totals of an emptied shard |
+| [miller-1](miller-1-a-dropped-splice-in-counts-twice.md) | a hub's splice-in that a bump has dropped counts twice |
+| [miller-2](miller-2-nothing-follows-a-failed-round.md) | after one failed round, a settlement is never tried or bumped again |
+| [miller-3](miller-3-a-settlement-that-is-never-locked.md) | a peer that never locks or buries a settlement raises no alarm |
+| [miller-4](miller-4-a-failed-bump-leaves-members-out.md) | after a bump that came to nothing, members read as left out |
+| [miller-5](miller-5-a-half-has-the-wrong-number.md) | the members of a halved settlement name the wrong one, and lose an ordered child |
+| [miller-6](miller-6-a-second-restore-books-a-deposit.md) | a second restore booked a sweep as a deposit |
+| [miller-7](miller-7-a-negotiated-splice-out-is-spendable.md) | a splice-out counts as spendable while it is negotiated |
+| [miller-8](miller-8-a-child-strands-the-change.md) | a cheap child strands the hub's change |
+| [miller-9](miller-9-a-payment-costs-a-place-in-a-bump.md) | a payment in flight throws an honest member out of a bump |
+| [miller-10](miller-10-a-dead-payout-cannot-be-cancelled.md) | a dead payout cannot be cancelled unless it is the first of its batch |
+| [miller-11](miller-11-a-bump-past-its-budget-is-accepted.md) | a bump past its budget is accepted if the settlement has a child |
+| [miller-12](miller-12-no-room-for-the-change.md) | a hub's accepted splice-in fails after a withdrawal that the node allowed |
+| [miller-13](miller-13-a-refund-stops-at-the-budget.md) | an abandoned settlement's refund stops at the budget, and cannot be bumped |
+| [miller-14](miller-14-a-payout-waits-in-silence.md) | a payout waits behind a purchase with no reason |
 | [money-1](money-1-stranger-freezes-a-balance.md) | a stranger freezes a customer's balance with payments that fail |
 | [money-2](money-2-abort-ends-a-bond.md) | a replacement that is aborted and made again has no bond |
 | [money-3](money-3-a-payer-bloats-its-commitment-after-the-forward.md) | a payer bloats its commitment after the forward, and takes the payment back |
@@ -634,22 +657,29 @@ Some earlier bugs have some of those names too. Those that are open are in [the 
 | [unlisted-3](unlisted-3-a-payee-burns-a-hubs-timeouts.md) | a payee made a hub pay half of its timeouts to the miners |
 | [unlisted-4](unlisted-4-thefts-within-a-quota-count-for-nothing.md) | thefts within a channel's quota count for nothing |
 | [unlisted-5](unlisted-5-losses-that-stay-open.md) | losses to fees, reorgs and servers that stay open |
+| [unlisted-8](unlisted-8-a-deep-reorg-of-a-used-splice.md) | after a deep reorg, a channel cannot close on its old funding |
 | [unlisted-13, unlisted-4, unlisted-5, unlisted-9, unlisted-24, unlisted-26, unlisted-35, unlisted-42, manual-5, manual-6](unlisted-13-cures-that-were-worse.md) | cures that were worse than their bugs |
 | [unlisted-14 and manual-9](unlisted-14-the-reserve-does-not-grow.md) | the anchor reserve did not grow with the channels |
 | [unlisted-15](unlisted-15-a-sale-costs-more-than-its-price.md) | a sale could cost the hub more than its price |
+| [unlisted-16](unlisted-16-two-payers-both-succeed.md) | two payers of one invoice both succeed |
 | [unlisted-18](unlisted-18-a-slow-clock-hides-a-cheat.md) | a light phone whose clock was over two days slow punished no cheat |
 | [unlisted-19, known-4, known-21, probe-4, unlisted-28, unlisted-29, unlisted-31, unlisted-33, unlisted-36, unlisted-47, disks-6](unlisted-19-what-no-mark-or-rule-could-mend.md) | what is left, and why |
 | [unlisted-22](unlisted-22-a-restore-begins-too-late.md) | a restore that begins too late misses older coins |
+| [unlisted-23](unlisted-23-late-payments-in-the-restart-storm.md) | `restart-storm.toml` missed its p99 for payments on splicing channels |
 | [unlisted-24, manual-5](unlisted-24-an-override-revives-a-token.md) | tokens outlast an override, pass their limit by a bump, or see too much |
 | [unlisted-25, manual-24](unlisted-25-webhooks-outlast-a-rotation.md) | webhooks outlast a rotation of the admin token |
+| [unlisted-27](unlisted-27-admitted-payments-take-30-s.md) | admitted payments take 30 s on a starved host |
+| [unlisted-28](unlisted-28-a-lost-zone-leaves-no-margin.md) | with a zone lost, each further restart stopped the hub |
 | [unlisted-30](unlisted-30-a-disconnection-makes-one-large-record.md) | a disconnection rewrites all its channels' HTLCs in one record |
 | [unlisted-31](unlisted-31-one-faulty-row-stops-every-machine.md) | one row that cannot be decoded stopped every machine in turn |
 | [unlisted-33](unlisted-33-two-clocks-that-differ.md) | with one machine down, two clocks that differ stop invoices |
+| [unlisted-36](unlisted-36-statuses-after-an-override.md) | statuses after an override |
 | [unlisted-37](unlisted-37-settlement-numbers-are-used-again.md) | a restored hub used settlement numbers again |
 | [unlisted-37](unlisted-37-a-lost-forward-that-was-dust.md) | a lost forward that was dust had no row |
 | [unlisted-38](unlisted-38-old-forwards-are-not-copied.md) | the history of forwards lost entries after faults that lost nothing else |
 | [unlisted-39](unlisted-39-an-export-shows-a-false-difference.md) | an export showed a difference that was not there |
 | [unlisted-40](unlisted-40-a-rejected-bump-is-mined.md) | a bump that was rejected is mined |
+| [unlisted-41](unlisted-41-core-lightning-loses-payments-in-a-pause.md) | a channel with Core Lightning must carry no payments while it is spliced |
 | [unlisted-46](unlisted-46-a-first-payment-loses-its-room.md) | a first payment loses its room, and a failover doubles a wait |
 | [usher-1, usher-2, usher-3](usher-1-payments-after-a-restore-from-the-seed.md) | payments after a restore from the seed, and one more rehearsal |
 | [vault-1](vault-1-a-failed-first-start-forgets-the-past.md) | a first start that fails makes a restored node begin at the tip |
