@@ -49,6 +49,8 @@ const (
 	vanishes theft = iota
 	closes
 	cheats
+	// pilfers is vanishes for a payment that a spike makes too small to claim.
+	pilfers
 )
 
 const (
@@ -80,14 +82,18 @@ func newSiege(t *testing.T, coins []ln.Sat, others int, thefts ...theft) *siege 
 	for i, p := range w.prizes {
 		hubs := p.end.Far
 		first := hubs.Commitments()[0].Tx
-		payments := []*rig.Payment{hubs.Hold(p.end, booty.Msat())}
+		amount := booty
+		if thefts[i] == pilfers {
+			amount = booty / 40
+		}
+		payments := []*rig.Payment{hubs.Hold(p.end, amount.Msat())}
 		for range others {
 			payments = append(payments, hubs.Hold(p.end, booty.Msat()/10))
 		}
 		w.Run()
 		p.expiry = int32(rig.Last[*lnwire.UpdateAddHTLC](hubs.Out).Expiry)
 		switch thefts[i] {
-		case vanishes:
+		case vanishes, pilfers:
 			p.end.Out.Hold()
 		case closes:
 			p.end.Out.Hold()
@@ -267,6 +273,42 @@ func TestALightPhoneInBriefRunsLosesNothingBesideAnyServer(t *testing.T) {
 			for _, p := range w.prizes {
 				mayWait := !w.mined(p) && (!funded && peak > siegeCalm || lie >= modestLies)
 				require.True(t, w.won(p) || mayWait, "a close that could be paid for is not over")
+			}
+		})
+	}
+}
+
+// One close may put the only coin into a transaction that a second rise, or its own budget, then leaves under the market.
+func TestAnAmpleCoinReachesEveryLargeClaimThroughTwoRises(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(*sieges / 3) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			r := rand.New(rand.NewPCG(seed, 4))
+			thefts := [][]theft{{vanishes, vanishes}, {vanishes, pilfers}, {pilfers, vanishes}}[r.IntN(3)]
+			peak, lie, early := siegeCalm*ln.FeeRate(10+r.IntN(20)), r.IntN(len(lies)), r.IntN(2) == 0
+			t.Logf("thefts %v, peak %d, lie %d, early %t", thefts, peak, lie, early)
+			w := newSiege(t, []ln.Sat{500_000}, 0, thefts...)
+			w.publishInCalm(siegeCalm)
+			w.Mine(r.IntN(2))
+			w.Chain.SetFeeRate(peak / ln.FeeRate(1+r.IntN(4)))
+			w.lie = w.Chain.FeeRate
+			lieFrom := r.IntN(2)
+			for run := range 12 {
+				if run == lieFrom {
+					w.lie = func() ln.FeeRate { return lies[lie](r, w.Chain.FeeRate()) }
+				}
+				w.sleep(runGap)
+				w.runBriefly(early, func() {})
+				w.Chain.SetFeeRate(peak)
+				for i, p := range w.prizes {
+					if run < 4 && r.IntN(3) == 0 {
+						w.hurry(p)
+					}
+					if thefts[i] == vanishes {
+						require.True(t, w.won(p) || run < 11 || !w.mined(p))
+					}
+				}
 			}
 		})
 	}

@@ -10,7 +10,8 @@ Each takes a phone with two closes and one coin, and in each the hub took about 
 | sawyer-4 | A small claim seemed worth its fee by the lower estimate, and kept the coin | Once a block has passed over it, it yields to a larger claim that has no coin |
 
 **Tests.** `TestAChildThatIsOutGivesItsCoinToAnothersClaim` and `TestASmallClaimThatIsPassedOverGivesItsCoinToALargerOne`.
-The property test missed these, since its market rises only once and its closes are of one size.
+The first property test missed these, since its market rises only once and its closes are of one size. `TestAnAmpleCoinReachesEveryLargeClaimThroughTwoRises` varies both.
+It found that a child also kept the coin when its own limit was under the market, and that now yields too.
 
 **Wrong first.** The wallet still kept the yielded coin, since its refund paid as much as the believed rate. Only the finder's script showed that.
 
