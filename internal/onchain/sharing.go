@@ -45,14 +45,15 @@ func (t *turn) canWait(q quote) bool {
 	return t.MaySleep && q.id.Purse.Use == forAnchor && !q.lastRun && q.follows+t.Sharers.Weight > 0
 }
 
-// yields reports whether such a child leaves its coins to a claim that cannot wait. One that is out keeps them while they and its limit pay for both.
+// yields reports whether such a child leaves its coins to a claim that cannot wait. One that is out keeps them only while it can follow the market.
 func (t *turn) yields(q quote) bool {
 	if !t.canWait(q) || t.Sharers.Running == 0 {
 		return false
 	}
 	all := q.tx(q.weightWith(1) + q.follows + t.Sharers.Weight)
 	reach := min(all.Reaches(t.Coins()+t.Sharers.Coins), q.tx(q.weightWith(1)).Reaches(q.limit))
-	return t.dearestBid(q.id.Purse).Fee == 0 || reach < max(t.FeeRate, t.doubted())
+	heldUp := t.unheard() && !t.JustStarted
+	return t.dearestBid(q.id.Purse).Fee == 0 || heldUp || reach < max(t.FeeRate, t.doubted())
 }
 
 // yieldsToLarger reports whether a batch that a block has passed over leaves its coins to another channel's larger claim. By the

@@ -87,3 +87,14 @@ func TestASmallClaimThatIsPassedOverGivesItsCoinToALargerOne(t *testing.T) {
 	w.mine(10)
 	require.Empty(t, phone.lent)
 }
+
+func TestAChildThatAServerHoldsUpYieldsItsCoin(t *testing.T) {
+	w, phone := phoneWithACoin(t, 500_000)
+	w.chain.SetFeeRate(ln.SatPerVByte(20))
+	phone.close()
+	require.True(t, phone.sentAChild())
+	w.chain.SetFeeRate(ln.SatPerVByte(100))
+	phone.caveats.Unsearched, phone.sharers = true, Sharers{Weight: ClaimsWeight(1), Running: 2_000_000}
+	w.mine(1)
+	require.Empty(t, phone.lent)
+}

@@ -5,7 +5,7 @@ Each takes a phone with two closes and one coin, and in each the hub took about 
 
 | Bug | Cause | Fix |
 | --- | --- | --- |
-| sawyer-1 | A child that was out was held back by the higher estimate, but yielded its coin only by the lower | It yields by the higher too |
+| sawyer-1 | A child that was out was held back by the higher estimate, but yielded its coin only by the lower | It yields by the higher too, and when a slow server holds it up |
 | sawyer-2 | The wallet lent a yielded coin only near a deadline, and to a claim of twice the child's fee | A phone's claim may have it at once, for a tenth more than that fee |
 | sawyer-4 | A small claim seemed worth its fee by the lower estimate, and kept the coin | Once a block has passed over it, it yields to a larger claim that has no coin |
 
