@@ -8,19 +8,29 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"harborlane.example/spliced/internal/groups/group/grouptest"
+	"harborlane.example/spliced/internal/lab/openbugs"
 	"harborlane.example/spliced/internal/lab/rig"
+	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/lnwire"
 	"harborlane.example/spliced/internal/op"
 )
 
-// interleave has two payers pay the invoice in two parts each, and returns their statuses. The hub gets both first parts before any second.
-func (a *arrival) interleave(secondOvertakes bool) (statuses []op.PaymentStatus) {
+// splitPayer is a payer with one channel for each balance. What it sends over the last one comes late.
+type splitPayer []ln.Msat
+
+var inTwo = splitPayer{200_000_000, 200_000_000}
+
+// interleave has two payers pay the invoice in parts, and returns their statuses. The hub gets all early parts before any late one.
+func (a *arrival) interleave(first, second splitPayer, secondOvertakes bool) (statuses []op.PaymentStatus) {
 	a.pay.MultiPart = true
 	var slow []*rig.End
-	for _, name := range []string{"ann", "bob"} {
-		payer := a.Node(name, rig.Options{})
-		a.Open(a.hub, 500_000, 200_000_000, payer)
-		slow = append(slow, a.Open(a.hub, 500_000, 200_000_000, payer)[0].Far)
+	for i, balances := range []splitPayer{first, second} {
+		payer := a.Node([]string{"ann", "bob"}[i], rig.Options{})
+		var last *rig.End
+		for _, balance := range balances {
+			last = a.Open(a.hub, balance.Sat()*5/2, balance, payer)[0].Far
+		}
+		slow = append(slow, last)
 	}
 	var calls []*grouptest.Call
 	late := map[*rig.End][]lnwire.Message{}
@@ -55,11 +65,37 @@ func TestTheFirstOfTwoPayersInPartsPaysAnInvoiceThatBuysRoom(t *testing.T) {
 		for _, overtakes := range []bool{false, true} {
 			t.Run(name, func(t *testing.T) {
 				a := newArrival(t, rig.Options{}, phone)
-				require.Equal(t, []op.PaymentStatus{op.PaymentSucceeded, op.PaymentFailed}, a.interleave(overtakes))
+				require.Equal(t, []op.PaymentStatus{op.PaymentSucceeded, op.PaymentFailed}, a.interleave(inTwo, inTwo, overtakes))
 				for _, c := range a.hub.Channels() {
 					require.Zero(t, c.Owed)
 				}
 			})
 		}
 	}
+}
+
+func TestTheFirstOfTwoPayersInPartsPaysOverRoomThatCameSinceTheInvoice(t *testing.T) {
+	withRoom := func() (*arrival, *rig.End) {
+		a := newArrival(t, rig.Options{}, rig.Options{})
+		return a, a.Open(a.hub, 1_000_000, 0, a.phone.Node)[0]
+	}
+	alone, control := withRoom()
+	alone.send()
+	require.Equal(t, op.InvoicePaid, alone.status())
+	for _, overtakes := range []bool{false, true} {
+		a, room := withRoom()
+		mostFirst := splitPayer{200_000_000, 150_000_000} // The two late parts add up to less than the invoice.
+		require.Equal(t, []op.PaymentStatus{op.PaymentSucceeded, op.PaymentFailed}, a.interleave(mostFirst, mostFirst, overtakes))
+		require.Equal(t, control.View().Remote, room.View().Remote, "the payee gets what one payer would have brought")
+		require.Len(t, a.phone.Channels(), 2)
+	}
+}
+
+func TestOpenBugTwoPayersWhosePartsOverfillAnOrderBothFail(t *testing.T) {
+	a := newArrival(t, rig.Options{}, rig.Options{})
+	a.pay = a.invoice(a.phone.Node, 2_000_000_000)
+	inThree := splitPayer{1_300_000_000, 700_000_000, 700_000_000}
+	statuses := a.interleave(inThree, inThree, false)
+	require.Equal(t, op.PaymentFailed, statuses[1])
+	openbugs.Expect(t, "glazier-3", statuses[0] == op.PaymentSucceeded, "the first of two payers pays", statuses)
 }

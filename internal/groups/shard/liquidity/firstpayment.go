@@ -112,7 +112,7 @@ func (s *Seller) pursue(o *order, asks *int) {
 	if conn := s.shard.Conn(o.Peer); conn != nil {
 		s.refuseParts(o, channel.ErrShortDelta, func(p *orderPart) bool { return !s.shared.CoversDelta(conn.Init, &p.Offer) })
 	}
-	if o.Opened {
+	if o.Opened || o.carrier != 0 {
 		s.topUp(o)
 	}
 	f = o.complete()
@@ -142,6 +142,7 @@ func (s *Seller) pursue(o *order, asks *int) {
 	}
 	switch {
 	case paid != nil:
+		o.carrier = paid.Alias
 		s.deliver(o, f, paid, min(fee, s.policyOf(paid).Fee(f.amount)))
 	case s.orders.opening[o.Peer]:
 		s.rouse(o, f)

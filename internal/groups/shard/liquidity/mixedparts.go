@@ -3,7 +3,9 @@ package liquidity
 import (
 	"slices"
 
+	"harborlane.example/spliced/internal/channel"
 	"harborlane.example/spliced/internal/htlc"
+	"harborlane.example/spliced/internal/ln"
 )
 
 // A hub cannot see whose parts it has joined. If they are two payers', the payee keeps the first one's and fails the
@@ -28,10 +30,24 @@ func (s *Seller) failParts(o *order, f *firstPayment, reasons [][]byte) {
 	}
 }
 
+// feeOver returns what an order's whole payment pays over a channel, and whether that is the order's channel.
+func (s *Seller) feeOver(o *order, e *channel.Channel) (ln.Msat, bool) {
+	if e.Opening.Unpaid() {
+		return e.Opening.ZeroConf.Owed, o.Opened && e.Opening.ZeroConf.Order == o.ID
+	}
+	// Room that is being made for the order would never be paid for if a part went another way.
+	if e.Alias != o.carrier || o.Opened || o.Opening != 0 || o.arrival != nil {
+		return 0, false
+	}
+	agreed, err := o.Quote.Fee(o.Amount)
+	return min(agreed, s.policyOf(e).Fee(o.Amount)), err == nil && s.chain.Blind() == ""
+}
+
 // topUp passes on one more part, with its share of the fee, if the order's channel holds less than the payment.
 func (s *Seller) topUp(o *order) {
 	for _, e := range s.shard.ChannelsOf(o.Peer) {
-		if !e.Opening.Unpaid() || e.Opening.ZeroConf.Order != o.ID || !e.Online() || s.shard.Parks(e.Alias) {
+		whole, ours := s.feeOver(o, e)
+		if !ours || !e.Online() || s.shard.Parks(e.Alias) {
 			continue
 		}
 		i := slices.IndexFunc(o.Parts, func(p orderPart) bool {
@@ -43,8 +59,11 @@ func (s *Seller) topUp(o *order) {
 		}
 		p := o.Parts[i].Offer
 		held, kept := e.HeldByPeer(p.Hash)
-		fee := shareOf(max(0, e.Opening.ZeroConf.Owed-kept), p.Amount, o.Amount-held)
-		if fee == 0 || fee >= p.Amount {
+		fee := shareOf(max(0, whole-kept), p.Amount, o.Amount-held)
+		if !e.Opening.Unpaid() && !htlc.IsForward(p.Origin) {
+			fee = 0
+		}
+		if fee == 0 && e.Opening.Unpaid() || fee >= p.Amount {
 			return
 		}
 		s.takeParts(o, func(*orderPart) bool { i--; return i == -1 })

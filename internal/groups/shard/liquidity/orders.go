@@ -56,6 +56,8 @@ type order struct {
 	woken, isActive bool
 	// withheld is why the control group would open no channel at the last try, if a bound was the reason.
 	withheld string
+	// carrier is the channel that had room for its last payment.
+	carrier ln.ShortID
 	// arrival is set while its payment is being offered as the push of a splice.
 	arrival *arrival
 	// free is set while the limit on strangers keeps room for its payment.
