@@ -192,6 +192,23 @@ func TestAnOverriddenShardWaitsOnlyForAGroupThatMayHaveItsSlots(t *testing.T) {
 	}
 }
 
+func TestAJumpOfTheClockDoesNotEndASurveysPatience(t *testing.T) {
+	h := newHub(1, 3)
+	before := h.groups[source].Disk()
+	h.control().Call(split())
+	h.settled(t)
+	h.groups[bystander].Stop()
+	h.override(h.groups[source], before)
+	h.groups[source].Restart()
+	call := h.groups[source].Call(leaver.call())
+	h.world.Advance(time.Second)
+	h.world.Skip(time.Minute)
+	h.world.Advance(time.Second)
+	require.Nil(t, call.Answer)
+	h.world.Advance(10 * time.Second)
+	require.NotNil(t, call.Answer)
+}
+
 func TestAGroupThatAllOthersHaveForgottenKeepsItsSlots(t *testing.T) {
 	for _, down := range []time.Duration{0, time.Minute} {
 		h := newHub(1, 3)

@@ -62,8 +62,11 @@ type (
 // poll is one leader's progress with a survey. The next leader asks again.
 type poll struct {
 	// round is random. Only the answers to its questions count.
-	round          uint64
-	began, askedAt time.Time
+	round   uint64
+	askedAt time.Time
+	// waited is how long the round had lasted at countedAt, which is zero until it begins.
+	waited    time.Duration
+	countedAt time.Time
 	// named and answered are sorted.
 	named, answered []group.Index
 	// voidedAt is when a new rival last asked, or zero. Such a round decides nothing.
@@ -78,6 +81,14 @@ type poll struct {
 }
 
 func (p *poll) void() bool { return !p.voidedAt.IsZero() }
+
+// lasted is how long the round has been asking. A jump of the clock adds little, since nobody could answer during it.
+func (p *poll) lasted(now time.Time) time.Duration {
+	if p.countedAt.IsZero() {
+		return 0
+	}
+	return p.waited + min(now.Sub(p.countedAt).Abs(), lull)
+}
 
 func (p *poll) has(g group.Index) bool {
 	_, answered := slices.BinarySearch(p.answered, g)
@@ -103,16 +114,18 @@ func (m *member) silent() []group.Index {
 // ask returns when it is next due, or the zero time once all have answered.
 func (m *member) ask() (wake time.Time) {
 	silent, now := m.silent(), m.env.Now()
-	if p := &m.poll; p.void() && (len(silent) == 0 || p.began.IsZero() || now.Sub(p.voidedAt).Abs() >= lull) {
+	if p := &m.poll; p.void() && (len(silent) == 0 || p.countedAt.IsZero() || now.Sub(p.voidedAt).Abs() >= lull) {
 		*p = poll{named: p.named}
 		silent = m.silent()
 	}
 	if len(silent) == 0 {
 		return wake
 	}
-	if m.poll.began.IsZero() {
-		m.poll.began, m.poll.round = now, m.env.Rand().Uint64()
+	if m.poll.countedAt.IsZero() {
+		m.poll.round = m.env.Rand().Uint64()
 	}
+	m.poll.waited = m.poll.lasted(now)
+	m.poll.countedAt = now
 	if now.Sub(m.poll.askedAt).Abs() >= askEvery {
 		m.poll.askedAt = now
 		q := question{Survey: m.Survey.ID, Round: m.poll.round}
@@ -186,7 +199,7 @@ func (m *member) heardEnough() bool {
 	if len(silent) == 0 {
 		return true
 	}
-	if m.poll.began.IsZero() || m.env.Now().Sub(m.poll.began).Abs() < patience {
+	if m.poll.lasted(m.env.Now()) < patience {
 		return false
 	}
 	silent = except(silent, group.Control)
@@ -200,7 +213,7 @@ func (m *member) heardEnough() bool {
 
 // warnIfStuck tells the operator, once, whom a survey still waits for when its patience has run out.
 func (m *member) warnIfStuck() {
-	if p := &m.poll; !p.warned && !p.void() && !p.began.IsZero() && m.env.Now().Sub(p.began).Abs() >= patience {
+	if p := &m.poll; !p.warned && !p.void() && p.lasted(m.env.Now()) >= patience {
 		p.warned = true
 		m.Log.Error("this group has had an override, and serves nothing until the groups that may have its slots answer; start their machines, on empty disks if need be",
 			"group", m.self, "silent", m.silent())
