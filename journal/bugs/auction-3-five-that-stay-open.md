@@ -50,4 +50,4 @@ A hub that kept 4,000,000 sat kept 8,000,000 after `cluster isolate`, and refuse
 
 **Cause.** `forCloses` adds each shard's own peak, and the source's report outlives the move. The wallet should keep the peak of the sum of the latest reports, and a source should report anew at a handover.
 
-**Test.** `TestOpenBugAMoveCountsAChannelsCloseAgain`.
+**Test.** `TestMovesLeaveTheReserveAsItWas`.
