@@ -10,13 +10,14 @@ Each ranked bug of 0.4.0 is fixed unless this table names it. Rank 1 is the wors
 | Rank | Bugs | Fixed | Narrowed, and still open | Given up | Not reached |
 | --- | --- | --- | --- | --- | --- |
 | 1 | 41 | 41 |  |  |  |
-| 2 | 122 | 87 | backups-8, unlisted-7, push-1, stale-3, servers-16, light-1, servers-7, light-2, unlisted-22, unlisted-15, known-25, unlisted-4, manual-6, unlisted-24, manual-5, manual-24, unlisted-19, unlisted-30, unlisted-31, relay-1, stale-1 | reserve-2, known-22, unlisted-13, known-4, known-21, surge-2, unlisted-29, window-3, money-5, known-5, unlisted-5 | unlisted-27, operator-11, unlisted-8 |
-| 3 | 67 | 61 | unlisted-36, unlisted-37, unlisted-40 |  | payments-4, field-5, manual-17 |
-| 4 | 63 | 43 | seams-1, joints-2, wallet-11, suspects-22, unlisted-47 | unlisted-33, probe-4, unlisted-42, unlisted-43 | unlisted-28, vault-5, unlisted-48, known-10, known-26, flakes-2, flakes-3, flakes-9, manual-16, manual-18, unlisted-23 |
+| 2 | 122 | 87 | unlisted-7, stale-3, light-1, unlisted-22, known-25, relay-1, stale-1 | backups-8, push-1, servers-16, servers-7, light-2, unlisted-15, reserve-2, known-22, unlisted-4, unlisted-13, manual-6, unlisted-24, manual-5, manual-24, known-4, unlisted-19, known-21, surge-2, unlisted-27, unlisted-29, unlisted-30, unlisted-31, window-3, money-5, known-5, operator-11, unlisted-5, unlisted-8 |  |
+| 3 | 67 | 61 |  | payments-4, unlisted-36, unlisted-37, field-5, unlisted-40, manual-17 |  |
+| 4 | 63 | 43 | seams-1 | joints-2, wallet-11, suspects-22, unlisted-28, unlisted-33, unlisted-47, probe-4, vault-5, unlisted-42, unlisted-43, manual-16, manual-18 | unlisted-48, known-10, known-26, flakes-2, flakes-3, flakes-9, unlisted-23 |
 
-A bug is given up if a cure was built and failed, or was worse than the bug. Most such cures were small, so a larger design may still work.
+A bug is given up if a cure was built and failed or was worse than the bug, or if its file shows that no cure is possible. Many were narrowed first, and only their rest is given up. Most failed cures were small, so a larger design may still work.
+A narrowed bug has a rest whose cure nobody has tried. Of those not reached, known-10, known-26 and unlisted-48 could not be reproduced, and unlisted-23 is traced to a lack of CPU.
 
-The models that attacked those fixes named their finds archive, auction, beacon, bidder, cashier, courier, daily, disks, fringe, gate, gleaner, keeper, ledger, majority, notary, paths, porter, purse, receipt, restore, scribe, sifter, signal, steward, tally, trails, trust, usher, warden, watch and witness.
+The models that attacked those fixes named their finds archive, auction, beacon, bidder, cashier, cooper, courier, daily, disks, ferry, fringe, gate, glazier, gleaner, keeper, ledger, majority, mason, miller, notary, paths, porter, potter, purse, receipt, restore, sawyer, scribe, sifter, signal, steward, tally, tanner, thatcher, trails, trust, usher, warden, watch, weaver and witness.
 Some earlier bugs have some of those names too. Those that are open are in [the known issues](../../docs/known-issues.md). The report of witness-1 was lost before anybody had fixed or recorded it.
 
 ## Every file
@@ -91,7 +92,9 @@ Some earlier bugs have some of those names too. Those that are open are in [the 
 | [checks-1, checks-2 and checks-8](checks-1-the-simulator-excused-restored-nodes.md) | the simulator excused restored nodes |
 | [checks-3, checks-4 and checks-7](checks-3-checks-that-had-been-loosened.md) | checks that had been loosened or deleted |
 | [checks-5, checks-6, checks-9 and checks-10](checks-6-repeats-and-overrides.md) | the simulator played no second payer, and few overrides |
+| [checks-14](checks-14-removed-rules-that-the-simulator-missed.md) | the simulator missed some rules being removed |
 | [checks-24](checks-24-an-expected-failure-that-no-list-shows.md) | an expected failure that no list shows |
+| [checks-27 and checks-30](checks-27-tests-that-fail-now-and-then.md) | tests that fail now and then |
 | [ci-1](ci-1-allocations-under-the-race-detector.md) | a count of allocations failed under the race detector |
 | [ci-2](ci-2-a-far-node-never-learns-of-a-channel.md) | a far node never learns of a public channel |
 | [ci-3](ci-3-a-spare-group-is-taken-for-blind.md) | the simulator takes a spare group's leader for blind |
@@ -221,6 +224,12 @@ Some earlier bugs have some of those names too. Those that are open are in [the 
 | [gauze-2](gauze-2-a-spikes-rate-stays.md) | a channel that was opened to lnd in a spike keeps that rate, and carries one payment at a time |
 | [gauze-3](gauze-3-a-claim-collects-another-amount.md) | a payee's claim collects an HTLC of another amount |
 | [gauze-4](gauze-4-quick-blocks-make-a-dispute.md) | with quick blocks, a splice that Core Lightning refuses still keeps the channel offline |
+| [glazier-1](glazier-1-two-payers-both-fail-over-room-that-came-since.md) | two payers of a first invoice both fail if the payee has got room since |
+| [glazier-2](glazier-2-a-push-repeated-after-a-restore-from-the-seed.md) | a hub restored from its seed repeats a push that is in an unread block |
+| [glazier-3](glazier-3-two-payers-parts-overfill-an-order.md) | two payers both fail if their parts add up to more than the invoice and the spare room |
+| [glazier-4](glazier-4-a-dropped-connection-keeps-a-restore-height.md) | a light restore keeps a height that is too high if one server drops its connection |
+| [glazier-5](glazier-5-a-clock-is-put-right-in-two-steps.md) | a clock that is put right in two steps leaves new invoices refused |
+| [glazier-6](glazier-6-a-hubs-splice-in-to-an-unpaid-channel.md) | a hub splices into a channel that it is going to close as never paid for |
 | [gleaner-1](gleaner-1-one-server-spoils-anothers-session.md) | the hub's Electrum server hid a revoked commitment from the honest server's session |
 | [gleaner-2](gleaner-2-a-false-alarm-after-a-late-penalty.md) | a phone that found a cheat over 144 blocks deep said that the close was not being mined |
 | [gleaner-4](gleaner-4-a-close-without-a-backup-never-counted.md) | a balance said that a swept close had not confirmed |
@@ -539,6 +548,7 @@ Some earlier bugs have some of those names too. Those that are open are in [the 
 | [ruses-6](ruses-6-an-early-close-is-not-paid-for.md) | the early close for a held forward is published, and never paid for |
 | [ruses-7](ruses-7-an-early-close-is-over-its-own-limit.md) | under about 450,000 sat, an early close already costs more than the hub will pay |
 | [ruses-8](ruses-8-early-closes-wait-for-coins.md) | many early closes wait for coins until the rise has passed them |
+| [sawyer-1](sawyer-1-a-coin-that-is-out-never-reaches-a-claim.md) | a coin in one close's cheap transaction never reached another's claim |
 | [scribe-1](scribe-1-a-repeated-splice-is-charged-again.md) | a repeated splice is charged again |
 | [scribe-2 and scribe-3](scribe-2-coins-for-the-reserve-refuse-a-spend.md) | the coins that were to be cut for the reserve had a spend refused |
 | [seams-1](seams-1-cancelled-splice-out-stays.md) | a cancelled splice-out keeps its money if its replacement is over the fee limit |
@@ -626,6 +636,7 @@ Some earlier bugs have some of those names too. Those that are open are in [the 
 | [stress-8](stress-8-many-outputs-stall-a-machine.md) | a block of small outputs stalls a machine for seconds |
 | [surge-1](surge-1-refusals-lower-goodput.md) | refusing requests lowers an overloaded hub's goodput |
 | [surge-2](surge-2-full-links-between-machines.md) | a follower behind a full link copies its group over it |
+| [survey-1](survey-1-a-clock-jump-ends-the-patience.md) | a jump of the clock ends an overridden group's wait for the others |
 | [suspects-1](suspects-1-a-splice-out-takes-the-bond.md) | a splice-out took a peer's bond |
 | [suspects-2, claims-7](suspects-2-invented-preimages.md) | strangers' lists of invented preimages stall a hub |
 | [suspects-5](suspects-5-a-fruitless-override.md) | an override on one machine alone outlasted a restart |
@@ -645,6 +656,8 @@ Some earlier bugs have some of those names too. Those that are open are in [the 
 | [tally-2](tally-2-pool-coins-refuse-a-sale.md) | a quoted first payment was refused for needing two of the hub's own coins |
 | [tally-3](tally-3-a-cluster-never-finds-a-younger-channel.md) | after an override or a restore, a cluster never sweeps a channel that is younger than its records |
 | [tally-3](tally-3-an-upgraded-phone-distrusts-its-bought-channel.md) | a phone that was upgraded while its bought channel was unconfirmed refused ordinary payments |
+| [tanner-3](tanner-3-holes-in-the-guard-against-repeats.md) | a restored hub pays a retried withdrawal twice if the first is in an unread block |
+| [thatcher-1](thatcher-1-a-key-from-before-the-proof-pays-twice.md) | a key that is retried before a restore is proved pays twice |
 | [tiller-1](tiller-1-a-burst-across-the-upgrade.md) | payments that are signed at the upgrade stop a channel for good |
 | [tiller-2](tiller-2-a-restored-hub-loses-a-cancelled-forward.md) | a hub on an old disk loses a forward that its payee cancels |
 | [tolls-1](tolls-1-one-failed-estimate-at-a-wake.md) | one failed estimate at a wake, and a phone pays yesterday's rate again |
@@ -681,6 +694,7 @@ Some earlier bugs have some of those names too. Those that are open are in [the 
 | [unlisted-40](unlisted-40-a-rejected-bump-is-mined.md) | a bump that was rejected is mined |
 | [unlisted-41](unlisted-41-core-lightning-loses-payments-in-a-pause.md) | a channel with Core Lightning must carry no payments while it is spliced |
 | [unlisted-46](unlisted-46-a-first-payment-loses-its-room.md) | a first payment loses its room, and a failover doubles a wait |
+| [unlisted-48](unlisted-48-four-anomalies-under-load.md) | four anomalies under load were never traced |
 | [usher-1, usher-2, usher-3](usher-1-payments-after-a-restore-from-the-seed.md) | payments after a restore from the seed, and one more rehearsal |
 | [vault-1](vault-1-a-failed-first-start-forgets-the-past.md) | a first start that fails makes a restored node begin at the tip |
 | [vault-2](vault-2-a-cluster-from-init-sweeps-nothing.md) | a cluster that is restored from its directories as `init` made them has every phone close, and sweeps none |
@@ -708,6 +722,8 @@ Some earlier bugs have some of those names too. Those that are open are in [the 
 | [wallet-16](wallet-16-smaller-ones.md) | `NewAddress` repeats, `withdraw all` keeps no reserve, and two delays of first payments |
 | [watch-1](watch-1-a-failure-ends-a-wait.md) | a passing failure let an app's last wait succeed |
 | [watch-6](watch-6-a-wait-does-not-hear-the-hub.md) | WaitUnneeded did not hear the hub of an opening or of a withheld force-close |
+| [weaver-1](weaver-1-two-payers-of-a-first-invoice-both-fail.md) | two payers of an invoice that buys room both fail |
+| [weaver-4](weaver-4-a-splice-in-to-an-unpaid-channel.md) | a splice-in is accepted on a channel that was never paid for |
 | [wicket-1](wicket-1-no-export-after-a-late-claim.md) | after a force-close with a payment in flight, a phone with no network cannot export |
 | [wicket-2](wicket-2-a-dropped-settlements-child.md) | a settlement that is signed again counts the hub's coin twice |
 | [wicket-3](wicket-3-a-repeated-bump-keeps-the-channel-offline.md) | repeating a bump takes a busy Core Lightning channel offline for 30 s |
