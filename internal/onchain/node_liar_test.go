@@ -64,8 +64,7 @@ const (
 
 var siegeCalm = ln.SatPerVByte(5)
 
-// newSiege has each hub pay the booty, and some other payments of a tenth as much.
-func newSiege(t *testing.T, coins []ln.Sat, others int, thefts ...theft) *siege {
+func newPhoneWith(t *testing.T, coins []ln.Sat) *siege {
 	w := &siege{town: &town{World: rig.New(t, 1), t: t}}
 	w.lie = w.Chain.FeeRate
 	w.Chain.SetFeeRate(siegeCalm)
@@ -73,11 +72,22 @@ func newSiege(t *testing.T, coins []ln.Sat, others int, thefts ...theft) *siege 
 	if len(coins) > 0 {
 		w.Fund([]*rig.Node{w.phone}, coins...)
 	}
+	return w
+}
+
+func (w *siege) addPrize(hub *rig.Node) *prize {
+	w.Fund([]*rig.Node{hub}, rig.Coin)
+	end := w.Open(hub, 7*booty/4, 0, w.phone)[0].Far
+	p := &prize{end: end, funding: end.View().Funding, delay: bolt3.ClaimWindow}
+	w.prizes = append(w.prizes, p)
+	return p
+}
+
+// newSiege has each hub pay the booty, and some other payments of a tenth as much.
+func newSiege(t *testing.T, coins []ln.Sat, others int, thefts ...theft) *siege {
+	w := newPhoneWith(t, coins)
 	for i := range thefts {
-		hub := w.Node(fmt.Sprint("hub ", i), rig.Options{Hub: true})
-		w.Fund([]*rig.Node{hub}, rig.Coin)
-		end := w.Open(hub, 7*booty/4, 0, w.phone)[0].Far
-		w.prizes = append(w.prizes, &prize{end: end, funding: end.View().Funding, delay: bolt3.ClaimWindow})
+		w.addPrize(w.Node(fmt.Sprint("hub ", i), rig.Options{Hub: true}))
 	}
 	for i, p := range w.prizes {
 		hubs := p.end.Far

@@ -1,0 +1,181 @@
+package onchain_test
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/btcsuite/btcd/wire/v2"
+	"github.com/stretchr/testify/require"
+
+	"harborlane.example/spliced/internal/bolt3"
+	"harborlane.example/spliced/internal/lab/openbugs"
+	"harborlane.example/spliced/internal/lab/rig"
+	"harborlane.example/spliced/internal/ln"
+	"harborlane.example/spliced/internal/lnwire"
+	"harborlane.example/spliced/internal/op"
+)
+
+// These tests have a phone's closes compete for its coins. See journal/bugs/potter-1-closes-compete-for-a-coin.md.
+
+// owed has two hubs pay. They vanish once the payments are settled. The hub at place last pays apart blocks after the other.
+func owed(t *testing.T, hubs rig.Options, last, apart int, coins []ln.Sat, amounts ...[]ln.Sat) *siege {
+	w := newPhoneWith(t, coins)
+	hubs.Hub = true
+	var payments []*rig.Payment
+	for i := range amounts {
+		w.addPrize(w.Node(fmt.Sprint("hub ", i), hubs))
+	}
+	for turn, i := range []int{1 - last, last} {
+		p := w.prizes[i]
+		w.Mine(turn * apart)
+		for _, amount := range amounts[i] {
+			payments = append(payments, p.end.Far.Hold(p.end, amount.Msat()))
+		}
+		w.Run()
+		p.expiry = int32(rig.Last[*lnwire.UpdateAddHTLC](p.end.Far.Out).Expiry)
+	}
+	for _, p := range w.prizes {
+		p.end.Out.Hold()
+	}
+	for _, payment := range payments {
+		payment.Settle()
+	}
+	w.Run()
+	for _, p := range w.prizes {
+		p.end.Far.Stop()
+		p.end.Far.Wire.Cut()
+	}
+	return w
+}
+
+// outputOf finds a payment in a published commitment.
+func (w *siege) outputOf(p *prize, amount ln.Sat) wire.OutPoint {
+	r := w.Chain.Spenders(p.funding)[0]
+	i := slices.IndexFunc(r.Tx.TxOut, func(o *wire.TxOut) bool { return ln.Sat(o.Value) == amount })
+	require.GreaterOrEqual(w.t, i, 0)
+	return wire.OutPoint{Hash: r.ID, Index: uint32(i)}
+}
+
+// contest is a close for one large payment and one for others, in a market that rises to 100 sat/vB.
+type contest struct {
+	coins, others []ln.Sat
+	large         ln.Sat
+	// firstRise, if set, comes before the commitments are mined. A hub then has only that of the large payment mined.
+	firstRise float64
+	serverOff bool
+}
+
+// losses plays it with the channels in either order, since the first to ask gets a coin.
+func (c contest) losses(t *testing.T) (lost int) {
+	for place := range 2 {
+		w := owed(t, rig.Options{}, 1, 0, c.coins, slices.Insert([][]ln.Sat{c.others}, place, []ln.Sat{c.large})...)
+		p := w.prizes[place]
+		w.phone.Stop()
+		w.publishInCalm(siegeCalm)
+		w.lie = w.Chain.FeeRate
+		if c.firstRise > 0 {
+			w.Chain.SetFeeRate(ln.SatPerVByte(c.firstRise))
+			w.sleep(runGap)
+			w.runBriefly(false, func() {})
+		} else {
+			w.Mine(1)
+		}
+		w.Chain.SetFeeRate(ln.SatPerVByte(100))
+		if c.serverOff {
+			w.lie = func() ln.FeeRate { return 0 }
+		}
+		w.hurry(p)
+		w.Mine(10)
+		require.True(t, w.mined(p))
+		for range bolt3.ClaimWindow / runGap {
+			w.runBriefly(false, func() {})
+			w.Mine(runGap)
+		}
+		if !w.minedSpendOf(w.outputOf(p, c.large)) {
+			lost++
+		}
+	}
+	return lost
+}
+
+// lossesWithAServerOff first sees that there are none with both servers.
+func (c contest) lossesWithAServerOff(t *testing.T) int {
+	require.Zero(t, c.losses(t))
+	c.serverOff = true
+	return c.losses(t)
+}
+
+const aCoinIsEnough = "a coin that covers a claim's fee prevents its loss"
+
+func TestAChildThatIsStuckAtItsBudgetGivesItsCoinToAClaim(t *testing.T) {
+	t.Parallel()
+	c := contest{coins: []ln.Sat{500_000}, others: []ln.Sat{40_000}, large: booty, firstRise: 20}
+	require.Zero(t, c.lossesWithAServerOff(t))
+}
+
+func TestOpenBugALargeClaimWithASmallCoinGetsNoOther(t *testing.T) {
+	t.Parallel()
+	c := contest{coins: []ln.Sat{500_000, 20_000}, others: []ln.Sat{40_000}, large: booty}
+	openbugs.Expect(t, "potter-2", c.lossesWithAServerOff(t) == 0, aCoinIsEnough)
+}
+
+func TestOpenBugABatchOfSmallClaimsKeepsTheCoinFromALargerOne(t *testing.T) {
+	t.Parallel()
+	c := contest{coins: []ln.Sat{500_000}, others: slices.Repeat([]ln.Sat{28_000}, 10), large: 300_000}
+	openbugs.Expect(t, "potter-3", c.lossesWithAServerOff(t) == 0, aCoinIsEnough)
+}
+
+func TestOpenBugAClaimDoesNotOutbidAChildThatPaidAsMuch(t *testing.T) {
+	t.Parallel()
+	c := contest{coins: []ln.Sat{99_000}, others: []ln.Sat{booty}, large: booty}
+	require.Zero(t, c.losses(t))
+	c.firstRise = 64
+	openbugs.Expect(t, "potter-4", c.losses(t) == 0, aCoinIsEnough)
+}
+
+// savesTheEarlier plays the last three runs for a plain HTLC, beside a larger one that has 60 blocks more. The claim of holder has
+// the only coin when fees rise to 100 sat/vB, and the other server then gives that estimate.
+func savesTheEarlier(t *testing.T, holder ln.Sat, estimate float64) bool {
+	amounts := []ln.Sat{holder, earlierHTLC + laterHTLC - holder}
+	last := slices.Index(amounts, laterHTLC)
+	plain := rig.Options{Features: lnwire.Offered().Without(lnwire.FixedKeys).Without(lnwire.ClaimWindow)}
+	w := owed(t, plain, last, 60, []ln.Sat{500_000}, amounts[:1], amounts[1:])
+	due := w.prizes[1-last]
+	w.phone.Stop()
+	w.Mine(int(due.expiry - 11 - w.height()))
+	w.phone.Restart()
+	w.Advance(time.Second)
+	for _, p := range w.prizes {
+		if !w.published(p) {
+			rig.Ask[op.Channel](w.phone, &op.Close{Channel: p.end.Alias, Force: true, AcceptRisk: true})
+		}
+	}
+	w.Advance(time.Second)
+	w.phone.Stop()
+	w.Mine(4)
+	w.runBriefly(false, func() {})
+	require.True(t, slices.ContainsFunc(w.phone.Broadcast, func(tx *wire.MsgTx) bool {
+		return len(tx.TxIn) > 1 && tx.TxIn[0].PreviousOutPoint == w.outputOf(w.prizes[0], holder)
+	}))
+	w.Chain.SetFeeRate(ln.SatPerVByte(100))
+	w.lie = func() ln.FeeRate { return ln.SatPerVByte(estimate) }
+	w.Mine(4)
+	w.runBriefly(false, func() {})
+	w.Mine(2)
+	return w.minedSpendOf(w.outputOf(due, earlierHTLC))
+}
+
+const earlierHTLC, laterHTLC ln.Sat = 150_000, 200_000
+
+func TestOpenBugAClaimInItsLastRunYieldsToOneThatCanWait(t *testing.T) {
+	t.Parallel()
+	require.True(t, savesTheEarlier(t, earlierHTLC, 100))
+	openbugs.Expect(t, "potter-5", savesTheEarlier(t, earlierHTLC, 400), aCoinIsEnough)
+}
+
+func TestOpenBugAClaimThatCanWaitKeepsTheCoinFromOneInItsLastRun(t *testing.T) {
+	t.Parallel()
+	openbugs.Expect(t, "potter-6", savesTheEarlier(t, laterHTLC, 100), aCoinIsEnough)
+}
