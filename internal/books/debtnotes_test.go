@@ -176,7 +176,7 @@ func TestOpenBugARestoredHubForgetsAPushWhoseNoteNeverReachedThePhone(t *testing
 }
 
 // A push changes no commitment, so the payee's channel agrees with the old records, and is never stale.
-func TestAnOverriddenHubPaysTheNoteOfAPush(t *testing.T) {
+func TestOpenBugAnOverriddenHubIgnoresTheNoteOfAPush(t *testing.T) {
 	a := newArrival(t, rig.Options{}, rig.Options{})
 	backup := a.hub.Backup()
 	a.collect()
@@ -187,5 +187,5 @@ func TestAnOverriddenHubPaysTheNoteOfAPush(t *testing.T) {
 	show()
 	a.hub.Recover()
 	show()
-	require.Equal(t, pushed, a.delivered())
+	openbugs.Expect(t, "push-1", a.delivered() == pushed, "a phone with a note gets its payment", a.status())
 }

@@ -8,7 +8,7 @@ A dishonest phone keeps its notes, so the hub pays only with three proofs.
 
 | It has not been paid | Because |
 | --- | --- |
-| By a state that we still have | The note's number is past that of the channel's last push |
+| By a state that we still have | The channel is stale, and the note's number is past that of its last push |
 | By a lost splice | A final close has spent the very funding that the note names |
 | By a lost repayment in a new channel | The wallet has no record of such a push since the note, and no lost funding has that debt's mark in its lock time. That also covers a shard which is rolled back alone |
 
@@ -35,19 +35,7 @@ Since [receipt-1](receipt-1-holes-in-the-receipts.md), such a close gets a stand
 A phone that went offline before the result has no note: `TestOpenBugARestoredHubForgetsAPushWhoseNoteNeverReachedThePhone`. No fix is possible. The phone and the backup then hold the same bytes as after an offer that was dropped,
 so a hub that paid in the one case would pay in the other, and a stranger can collect dropped offers for nothing. To wait for the phone's acknowledgement before settling with the payer only moves the doubt to that message.
 
-## An override, or a restore that goes unnoticed
+## Open: an override, or a restore that goes unnoticed
 
-**Found by** the model that read the changed tests. It was shown in the rig, and not on real processes.
-
-**How it showed.** A hub collected 300,000 sat to splice in, and went back before it signed the splice. The payer had paid, and the invoice stayed `arriving` for good.
-
-**Cause.** The note counted only on a stale channel. A push changes no commitment, so this channel agreed with its peer and stayed open.
-
-**Fix.** A sealed note whose number is past the channel's last push proves the loss by itself, so that condition is gone. The hub closes the channel by agreement, which rules out a lost splice, and pays by a new channel. The other proofs stay.
-
-**Test.** `TestANoteIsPaidOnceThoughItsChannelIsNotStale` has three ways to go back and four things to lose, against a phone that keeps showing its note. The six cases with an unpaid debt failed without the fix.
-
-**Cost.** A close and an opening for each such debt.
-
-**Wrong first.** That alone reopened steward-2, whose guard knew only of noticed restores. A wallet now notes from which block its list of fundings is whole before any restore.
-See `TestAnOverriddenHubPaysNoNoteWhoseRepaymentItReadBeforeAnUpgradeWasFinal`.
+The hub takes a note only on a stale channel. A push changes no commitment, so after those faults the payee's channel agrees and stays open, also after `recover`. The invoice stays `arriving`, with no alarm.
+The model that read the changed tests found this, from a failed run of another's checker. One cure was [undone](chandler-1-a-note-is-paid-and-its-payer-refunded.md). `TestOpenBugAnOverriddenHubIgnoresTheNoteOfAPush` shows it.

@@ -189,9 +189,7 @@ func (s *Seller) readNote(from ln.NodeID, m *lnwire.ArrivalAnswer) {
 		if e.Splicer.HasForgotten(m.Hash, m.Note) {
 			s.log.Warn("a peer shows a debt that the backup lacks; it is paid if the channel closes on that funding",
 				"channel", e.Alias, "hash", m.Hash, "owed_sat", m.Note.Amount, "funding", m.Note.Funding)
-			e = s.shard.Use(e.Alias)
-			e.Splicer.Remember(m.Hash, m.Note)
-			e.Close() // Nothing else rules out a splice that the lost state signed.
+			s.shard.Use(e.Alias).Splicer.Remember(m.Hash, m.Note)
 			paid = true
 		}
 	}
