@@ -78,8 +78,7 @@ func (c *Channel) Share(all *onchain.Sharers) {
 	weight, coins := risk.Close{Outputs: len(c.commits.HTLCs())}.PackageWeight(), c.Backing.Worth
 	if r := c.resolver(); r != nil {
 		if coins += r.closer.Coins(); r.closer.ClosedAs() != onchain.Unspent {
-			unclaimed, running := r.closer.UnclaimedOnOurs(c.env.Height)
-			weight, claims, all.Running = 0, unclaimed, max(all.Running, running)
+			weight, claims = 0, r.closer.ShareClaims(all, c.env.Height)
 		}
 	}
 	if claims > 0 {

@@ -64,7 +64,8 @@ type contest struct {
 	large         ln.Sat
 	// firstRise, if set, comes before the commitments are mined. A hub then has only that of the large payment mined.
 	firstRise float64
-	serverOff bool
+	// lie, if set, is the other server's estimate after the rise.
+	lie func() ln.FeeRate
 }
 
 // losses plays it with the channels in either order, since the first to ask gets a coin.
@@ -83,8 +84,8 @@ func (c contest) losses(t *testing.T) (lost int) {
 			w.Mine(1)
 		}
 		w.Chain.SetFeeRate(ln.SatPerVByte(100))
-		if c.serverOff {
-			w.lie = func() ln.FeeRate { return 0 }
+		if c.lie != nil {
+			w.lie = c.lie
 		}
 		w.hurry(p)
 		w.Mine(10)
@@ -103,7 +104,7 @@ func (c contest) losses(t *testing.T) (lost int) {
 // lossesWithAServerOff first sees that there are none with both servers.
 func (c contest) lossesWithAServerOff(t *testing.T) int {
 	require.Zero(t, c.losses(t))
-	c.serverOff = true
+	c.lie = func() ln.FeeRate { return 0 }
 	return c.losses(t)
 }
 
@@ -115,10 +116,17 @@ func TestAChildThatIsStuckAtItsBudgetGivesItsCoinToAClaim(t *testing.T) {
 	require.Zero(t, c.lossesWithAServerOff(t))
 }
 
-func TestOpenBugALargeClaimWithASmallCoinGetsNoOther(t *testing.T) {
+func TestALargeClaimWithASmallCoinGetsAnother(t *testing.T) {
 	t.Parallel()
 	c := contest{coins: []ln.Sat{500_000, 20_000}, others: []ln.Sat{40_000}, large: booty}
-	openbugs.Expect(t, "potter-2", c.lossesWithAServerOff(t) == 0, aCoinIsEnough)
+	require.Zero(t, c.lossesWithAServerOff(t))
+}
+
+func TestAHighLiarCannotStarveTheSmallerOfTwoLargeClaims(t *testing.T) {
+	t.Parallel()
+	c := contest{coins: []ln.Sat{250_000, 250_000}, others: []ln.Sat{booty}, large: 300_000}
+	c.lie = func() ln.FeeRate { return ln.SatPerVByte(5000) }
+	require.Zero(t, c.losses(t))
 }
 
 func TestOpenBugABatchOfSmallClaimsKeepsTheCoinFromALargerOne(t *testing.T) {
@@ -169,10 +177,10 @@ func savesTheEarlier(t *testing.T, holder ln.Sat, estimate float64) bool {
 
 const earlierHTLC, laterHTLC ln.Sat = 150_000, 200_000
 
-func TestOpenBugAClaimInItsLastRunYieldsToOneThatCanWait(t *testing.T) {
+func TestAClaimInItsLastRunYieldsToNoneThatCanWait(t *testing.T) {
 	t.Parallel()
 	require.True(t, savesTheEarlier(t, earlierHTLC, 100))
-	openbugs.Expect(t, "potter-5", savesTheEarlier(t, earlierHTLC, 400), aCoinIsEnough)
+	require.True(t, savesTheEarlier(t, earlierHTLC, 400))
 }
 
 func TestOpenBugAClaimThatCanWaitKeepsTheCoinFromOneInItsLastRun(t *testing.T) {

@@ -15,8 +15,10 @@ type Sharers struct {
 	// Weight is what they have yet to get mined, and Coins what they hold for it.
 	Weight ln.Weight
 	Coins  ln.Sat
-	// Running is the amount of their largest claim whose time is running.
-	Running ln.Sat
+	// Running is the amount of their largest claim whose time is running, and RunningCoins what its close holds.
+	Running, RunningCoins ln.Sat
+	// Due is the amount of the largest for which the next run may be too late.
+	Due ln.Sat
 }
 
 // ClaimsWeight is that of a batch with one coin.
@@ -24,9 +26,9 @@ func ClaimsWeight(claims int) ln.Weight {
 	return risk.BatchWeight + bolt3.KeyInputWeight + ln.Weight(claims)*risk.BatchedWeight
 }
 
-// UnclaimedOnOurs counts the unspent outputs of received HTLCs in our own mined commitment. running is the largest that is worth
+// ShareClaims counts the unspent outputs of received HTLCs in our own mined commitment. It notes in all the ones that are worth
 // waiting for, and that we can claim while the peer still cannot.
-func (c *Closer) UnclaimedOnOurs(height int32) (count int, running ln.Sat) {
+func (c *Closer) ShareClaims(all *Sharers, height int32) (count int) {
 	for i := range c.state.Outputs {
 		o := &c.state.Outputs[i]
 		if c.state.Close.Kind != Ours || o.Role != roleHTLC || o.HTLC == noHTLC || o.Terms.Offered || o.SpentAt != 0 {
@@ -34,10 +36,19 @@ func (c *Closer) UnclaimedOnOurs(height int32) (count int, running ln.Sat) {
 		}
 		count++
 		if o.Terms.Amount >= WorthWaitingFor && c.state.HTLCs[o.HTLC].Preimage != nil && height <= o.lastSafeBlock() {
-			running = max(running, o.Amount)
+			all.addRunning(o.Amount, c.Coins(), o.lastSafeBlock()-height)
 		}
 	}
-	return count, running
+	return count
+}
+
+func (s *Sharers) addRunning(amount, coins ln.Sat, blocksLeft int32) {
+	if amount > s.Running || amount == s.Running && coins < s.RunningCoins {
+		s.Running, s.RunningCoins = amount, coins
+	}
+	if blocksLeft <= claimGap {
+		s.Due = max(s.Due, amount)
+	}
 }
 
 // canWait reports whether a phone's transaction is a child that loses nothing by a delay, and whose coins some claim may need.
@@ -57,9 +68,14 @@ func (t *turn) yields(q quote) bool {
 }
 
 // yieldsToLarger reports whether a batch that a block has passed over leaves its coins to another channel's larger claim. By the
-// lower estimate it seems worth its fee, but it may never be mined.
+// lower estimate it seems worth its fee, but it may never be mined. In its last run it yields only to a claim that is as late.
 func (t *turn) yieldsToLarger(q quote) bool {
-	larger := feebump.ClaimBudget(t.Sharers.Running) > q.limit && t.Sharers.Coins == 0
+	other, short := t.Sharers.Running, t.Sharers.RunningCoins < t.doubted().Fee(ClaimsWeight(1))
+	var own Sharers
+	if t.ShareClaims(&own, t.Height); own.Due > 0 {
+		other, short = t.Sharers.Due, t.Sharers.Coins == 0
+	}
+	larger := feebump.ClaimBudget(other) > q.limit && short
 	return larger && t.doubted().Fee(q.weightWith(1)) > q.credit && t.missed(t.state.Bids[q.id], 1)
 }
 
