@@ -10,14 +10,14 @@ Each ranked bug of 0.4.0 is fixed unless this table names it. Rank 1 is the wors
 | Rank | Bugs | Fixed | Narrowed, and still open | Given up | Not reached |
 | --- | --- | --- | --- | --- | --- |
 | 1 | 41 | 41 |  |  |  |
-| 2 | 122 | 87 | unlisted-7, stale-3, light-1, unlisted-22, known-25, relay-1, stale-1 | backups-8, push-1, servers-16, servers-7, light-2, unlisted-15, reserve-2, known-22, unlisted-4, unlisted-13, manual-6, unlisted-24, manual-5, manual-24, known-4, unlisted-19, known-21, surge-2, unlisted-27, unlisted-29, unlisted-30, unlisted-31, window-3, money-5, known-5, operator-11, unlisted-5, unlisted-8 |  |
+| 2 | 122 | 87 | unlisted-7, push-1, stale-3, light-1, unlisted-22, known-25, relay-1, stale-1 | backups-8, servers-16, servers-7, light-2, unlisted-15, reserve-2, known-22, unlisted-4, unlisted-13, manual-6, unlisted-24, manual-5, manual-24, known-4, unlisted-19, known-21, surge-2, unlisted-27, unlisted-29, unlisted-30, unlisted-31, window-3, money-5, known-5, operator-11, unlisted-5, unlisted-8 |  |
 | 3 | 67 | 61 |  | payments-4, unlisted-36, unlisted-37, field-5, unlisted-40, manual-17 |  |
 | 4 | 63 | 43 | seams-1 | joints-2, wallet-11, suspects-22, unlisted-28, unlisted-33, unlisted-47, probe-4, vault-5, unlisted-42, unlisted-43, manual-16, manual-18 | unlisted-48, known-10, known-26, flakes-2, flakes-3, flakes-9, unlisted-23 |
 
 A bug is given up if a cure was built and failed or was worse than the bug, or if its file shows that no cure is possible. Many were narrowed first, and only their rest is given up. Most failed cures were small, so a larger design may still work.
 A narrowed bug has a rest whose cure nobody has tried. Of those not reached, known-10, known-26 and unlisted-48 could not be reproduced, and unlisted-23 is traced to a lack of CPU.
 
-The models that attacked those fixes named their finds archive, auction, beacon, bidder, cashier, cooper, courier, daily, disks, ferry, fringe, gate, glazier, gleaner, keeper, ledger, majority, mason, miller, notary, paths, porter, potter, purse, receipt, restore, sawyer, scribe, sifter, signal, steward, tally, tanner, thatcher, trails, trust, usher, warden, watch, weaver and witness.
+The models that attacked those fixes named their finds archive, auction, beacon, bidder, cashier, chandler, cooper, courier, daily, disks, ferry, fringe, gate, glazier, gleaner, keeper, ledger, majority, mason, miller, notary, paths, porter, potter, purse, receipt, restore, sawyer, scribe, sifter, signal, steward, tally, tanner, thatcher, trails, trust, usher, warden, watch, weaver and witness.
 Some earlier bugs have some of those names too. Those that are open are in [the known issues](../../docs/known-issues.md). The report of witness-1 was lost before anybody had fixed or recorded it.
 
 ## Every file
@@ -89,6 +89,7 @@ Some earlier bugs have some of those names too. Those that are open are in [the 
 | [census-4](census-4-a-close-is-called-a-deposit.md) | while a shard is behind the wallet, the export invents deposits and still reconciles |
 | [census-5](census-5-mined-between-pages.md) | `ListTransactions` omits a transaction that is mined between two pages |
 | [census-6](census-6-warning-of-a-repeat.md) | a repeated `CreateInvoice` warns of an invoice that it does not return |
+| [chandler-1 to chandler-4](chandler-1-a-note-is-paid-and-its-payer-refunded.md) | a hub pays a debt note and also refunds the payer |
 | [checks-1, checks-2 and checks-8](checks-1-the-simulator-excused-restored-nodes.md) | the simulator excused restored nodes |
 | [checks-3, checks-4 and checks-7](checks-3-checks-that-had-been-loosened.md) | checks that had been loosened or deleted |
 | [checks-5, checks-6, checks-9 and checks-10](checks-6-repeats-and-overrides.md) | the simulator played no second payer, and few overrides |
@@ -432,6 +433,7 @@ Some earlier bugs have some of those names too. Those that are open are in [the 
 | [porter-1, porter-2, porter-3, porter-4, porter-5](porter-1-a-second-hub-holds-a-payment.md) | faults in the fixes of daily-7, unlisted-24 and manual-6 |
 | [porter-3 and porter-4](porter-3-tokens-and-webhooks.md) | a token paid for others' channels, and two fixes waited for `cluster finalize` |
 | [porter-6](porter-6-a-small-output-keeps-a-close-open.md) | a small output kept a force-close open for months |
+| [potter-1](potter-1-closes-compete-for-a-coin.md) | a phone's closes compete for a coin, and the wrong one keeps it |
 | [pouch-1](pouch-1-a-deep-reorg-goes-unnoticed.md) | a deep reorg goes unnoticed on a server that never saw the old branch |
 | [pouch-2](pouch-2-a-reorg-hides-a-cooperative-close.md) | after a reorg, a cooperative close is in no balance and is never bumped |
 | [pouch-3](pouch-3-a-reorg-hides-a-restored-balance.md) | after a reorg, a restored node shows nothing and has no doubt |
