@@ -189,3 +189,39 @@ func TestOpenBugAnOverriddenHubIgnoresTheNoteOfAPush(t *testing.T) {
 	show()
 	openbugs.Expect(t, "push-1", a.delivered() == pushed, "a phone with a note gets its payment", a.status())
 }
+
+// payerOfALostSplice has a lone hub lose its state while the payer is away and the push is in the mempool.
+// The backup has the payer's HTLC. It returns how the payment ends.
+func payerOfALostSplice(t *testing.T, restart func(hub *rig.Node, backup rig.Disk)) op.PaymentStatus {
+	a := newArrival(t, rig.Options{Alone: true}, rig.Options{})
+	a.phone.Out.HoldAt(lnwire.TypeArrivalAnswer)
+	a.send()
+	expiry := int32(rig.Last[*lnwire.UpdateAddHTLC](a.payer.Out).Expiry)
+	a.payer.Wire.Cut()
+	backup := a.hub.Backup()
+	a.phone.Out.Release()
+	a.Advance(3 * time.Second)
+	require.Len(t, a.Chain.Mempool(), 1, "the splice")
+
+	restart(a.hub, backup)
+	a.hub.Recover()
+	for a.Chain.Tip().Height <= expiry {
+		a.Heal()
+		a.Advance(time.Second)
+		a.Mine(1)
+	}
+	require.Equal(t, op.InvoicePaid, a.status())
+	require.Equal(t, pushed, a.delivered())
+	return a.payment().Status
+}
+
+func TestThePayerOfASpliceInTheMempoolPaysAfterACrashOrADeclaredRestore(t *testing.T) {
+	require.Equal(t, op.PaymentSucceeded, payerOfALostSplice(t, func(hub *rig.Node, _ rig.Disk) { hub.Crash() }))
+	require.Equal(t, op.PaymentSucceeded, payerOfALostSplice(t, (*rig.Node).RollBack))
+}
+
+func TestOpenBugAnUnnoticedRestoreRefundsThePayerOfASpliceInTheMempool(t *testing.T) {
+	status := payerOfALostSplice(t, (*rig.Node).RestoreCopy)
+	require.Contains(t, []op.PaymentStatus{op.PaymentSucceeded, op.PaymentFailed}, status)
+	openbugs.Expect(t, "chandler-4", status == op.PaymentSucceeded, "the hub collects the push that it has delivered", status)
+}

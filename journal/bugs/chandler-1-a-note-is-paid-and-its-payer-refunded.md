@@ -16,9 +16,12 @@ Those are worse than the bug, which leaves a visible debt that the operator can 
 ## chandler-4, open
 
 After an unnoticed restore, a splice that the lost state had broadcast delivers the push, and halts the hub. The hub then still fails the payer's HTLC, although it had seen the preimage in the note. 0.4.0 loses this too.
-The cause is probably that of chandler-1, and was not traced. No cure has been tried, and it has no test of its own.
+The cause is probably that of chandler-1, and was not traced. No cure has been tried.
+`TestOpenBugAnUnnoticedRestoreRefundsThePayerOfASpliceInTheMempool` shows it. Its control is `TestThePayerOfASpliceInTheMempoolPaysAfterACrashOrADeclaredRestore`.
 
 ## chandler-3, open
 
 A restored node keeps in memory the points that [a peer's storage](../../docs/recovery.md) gives back for its cancelled payments. If it restarts before the close is mined, those HTLCs stay unswept, with an alarm, until the peer connects again.
-It is what is left of stale-1 for such a peer. Storing the points should end it. That has not been tried, and it has no test of its own.
+It is what is left of stale-1 for such a peer. Storing the points should end it. That has not been tried.
+`TestOpenBugARestartBeforeACloseIsMinedForgetsTheBackupThatThePeerReturned` shows it, and requires the money to come back with the peer. Its control is `TestARestoredNodeTakesBackItsCancelledPaymentThoughThePeerLeavesBeforeItsCloseIsMined`.
+The first scene missed the bug, because the disk still had the close's point. The lost state must have made an earlier payment too.
