@@ -245,7 +245,7 @@ func (w *network) checkBooks() {
 			return nil
 		})
 		// Some of the lost fees may have been booked again, for peers that did not move.
-		if !summary.Reconciled() || unknown < 0 || unknown > w.lostFees {
+		if !summary.Reconciled() || unknown < 0 || unknown > w.lostFees || unknown != 0 && n != w.hub {
 			w.fail("%v exports %+v, with %d msat unknown", n, *summary, unknown)
 		}
 	}
