@@ -768,4 +768,21 @@ The other changes are as strict, or stricter. `TestEachOfTwoPayersGetsBackWhatTh
 
 #### What was not read
 
-The reader did not check that the successors fail without their fixes. It ran the packages `onchain` and `payer`, the tests of `books` that it changed, and some seeds of seven corners, but not the whole simulator. No second model has read its own changes.
+The reader did not check that the successors fail without their fixes. It ran the packages `onchain` and `payer`, the tests of `books` that it changed, and some seeds of seven corners, but not the whole simulator.
+
+### After 9c894482
+
+A model that did not write the changes read them: every change to an existing test from 9c894482 to d73673d9, the undoing of 9c894482, and the previous reader's own changes. `check/` and the amended scripts are unchanged.
+**One check was still looser than it had been.** It is strict again, and its corner's 60 seeds pass.
+
+| Test | What changed | Verdict |
+| --- | --- | --- |
+| The simulator's `checkBooks` | The previous reader bounded the unknown amount by a moved shard's lost fees | **It allowed that amount to the phones too,** where d4d68c42 allowed it only to the hub. A phone must again have none |
+| The previous reader's other changes | The first table of the last section lists them | Each is stricter, and drops no assertion |
+| `TestAnOverriddenHubPaysTheNoteOfAPush`, `TestANoteIsPaidOnceThoughItsChannelIsNotStale` and `TestAnOverriddenHubPaysNoNoteWhoseRepaymentItReadBeforeAnUpgradeWasFinal` | The first is an expected failure of push-1 again, and the others are deleted | They are looser with a cause, since their fix was undone for chandler-1. The remaining tests are exactly as they were before that fix. None had looked at the payer after the loss, which is how they missed that bug |
+| `TestOneReceiptCollectsOneOfTwoHTLCsInAClose` | Its scene is shared, and connects the hub's three peers in place of healing everything | It is as strict, with the same expiry and assertion. Healing had ended the false word that the new tests need |
+| The expected failures of potter-2 and of a claim that yields in its last run (potter-5) | Each became a plain test | They are stricter, with the same scenes and controls |
+| The tests of two payers in parts, of a second payer on one channel, and of a light phone's sieges and rival closes | Their helpers take more cases | They are as strict. The older tests keep their amounts, order and seeds |
+
+The reader did not review new tests, or check that any fails without its fix. It ran most of the changed tests once, but not the sieges, the rival closes, `payer` or the other corners.
+No second model has read its own changes to older tests: that condition in `checkBooks`, and a count of earlier payments in `lostPaymentToAKeeper`, for which its older callers give none.
