@@ -181,6 +181,7 @@ The two releases did not run alternately, so the difference is only an estimate.
 | 2db5a4c1 | 11 s | 691 us | 683 / 765 ms | Passed |
 | 6f66fcc8 | 43 s | 683 us | 716 / 895 ms | Passed |
 | 79bd793d | 474 s | 729 us | 862 / 1,169 ms | **Failed** its splicing p99 |
+| d73673d9 | 734 s | 728 us | 839 / 1,036 ms | **Failed** its splicing p99 |
 
 On like hosts that suggested a cost of 4 to 8% of the hub's CPU. Runs that alternated on one host do not bear it out. They are all below, in their order, at full size, and every balance was exact.
 
