@@ -564,6 +564,7 @@ Some earlier bugs have some of those names too. Those that are open are in [the 
 | [seed-retry-1](seed-retry-1-a-paid-invoice-read-failed.md) | after a restore from the seed, a paid invoice read `failed` |
 | [seed-retry-2](seed-retry-2-a-clock-step-hid-a-loss.md) | a clock that stepped back hid a close's loss from the export |
 | [seeds-9100082](seeds-9100082-a-prepaid-claim-is-the-payers-price.md) | the simulator held a prepaid claim to the wrong node's estimate |
+| [seeds-75066916](seeds-75066916-the-outside-check-met-a-known-wait.md) | the outside check met the wait of trails-4 |
 | [servers-2](servers-2-old-electrs-proofs.md) | no Merkle proof from electrs up to 0.11.0 was accepted |
 | [servers-3](servers-3-short-runs-ignore-the-fallback.md) | a phone ignored its fallback for the first 40 s of each run |
 | [servers-5](servers-5-a-metering-server-bans-the-phone.md) | a restore got a light phone banned by ElectrumX |
