@@ -60,8 +60,14 @@ func (c client) join(round context.Context, n *rig.Node, kind int) {
 
 	c.fork(c.name("pay")).payInvoice(payment{payer: n, payee: pick(c, c.rig.Phones)}, 10_000+c.Int64N(2_000_000))
 	c.fork(c.name("pay")).payInvoice(payment{payer: pick(c, c.rig.Phones), payee: n}, 10_000+c.Int64N(2_000_000))
-	channel := c.roomiest(n).GetChannelId()
-	c.send(c.rig.Hub, pick(c, c.serving(c.rig.Hub)), c.name(record.Promised), &pb.CloseChannelRequest{Channel: channel}, patience)
+	bought := c.roomiest(n)
+	for ; bought.GetLocalMsat() == 0 && round.Err() == nil; bought = c.roomiest(n) {
+		sleep(round, 100*time.Millisecond)
+	}
+	channel, machine := bought.GetChannelId(), pick(c, c.serving(c.rig.Hub))
+	if bought.GetLocalMsat() > 0 { // The hub may close a channel over which no payment has come.
+		c.send(c.rig.Hub, machine, c.name(record.Promised), &pb.CloseChannelRequest{Channel: channel}, patience)
+	}
 	switch one := c.fork(c.name("splice")); kind {
 	case eager:
 		one.buyInbound(n, channel)

@@ -113,8 +113,9 @@ func (c *Channel) HeldByPeer(hash ln.Hash) (amount, kept ln.Msat) {
 }
 
 // PromisedFor returns for how many more blocks we have promised not to close the channel.
+// The promise begins when we offer the HTLC that pays for it, since the peer can claim that before we hear of it.
 func (o *opening) PromisedFor() int {
-	if z := o.ZeroConf; z == nil || z.Order == 0 || z.Owed > 0 {
+	if z := o.ZeroConf; z == nil || z.Order == 0 || z.Owed > 0 && !o.c.Offering() {
 		return 0
 	}
 	return max(0, lsps.Lifetime-chain.Depth(o.Height, o.c.env.Height))

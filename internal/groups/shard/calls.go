@@ -46,7 +46,7 @@ func (s *shard) call(call *group.Call) {
 				err := e.ForceClose(r.AcceptRisk)
 				return e.View(), err
 			case promised > 0 && !e.Closing.Wanted:
-				return nil, op.Errorf(op.Conflict, "the peer has bought this channel, and was promised it for %d more blocks", promised)
+				return nil, op.Errorf(op.Conflict, "the peer has bought this channel or holds the payment that buys it, and was promised it for %d more blocks", promised)
 			default:
 				e.Close()
 				s.waker.wakeFor(e, op.Wake{Reason: op.WakeClose})

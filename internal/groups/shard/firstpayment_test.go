@@ -120,6 +120,27 @@ func TestAFirstPaymentOpensAChannel(t *testing.T) {
 	rig.Equal(m.World, "the hub's close", rig.Ask[op.Error](m.hub, &op.Close{Channel: end.Far.Alias}).Code, op.Conflict)
 }
 
+func TestNobodyPaysForAChannelThatTheHubHasAgreedToClose(t *testing.T) {
+	rig.Sweep(t, 10, func(t *testing.T, n int) bool {
+		m := newMarket(t)
+		pay := m.invoice(firstAmount)
+		struck := m.AtMessage(n, m.wire.Cut)
+		m.payer.Call(pay)
+		m.Advance(3 * time.Second)
+		for _, c := range m.sold() {
+			m.hub.Call(&op.Close{Channel: c.Alias})
+		}
+		m.Run()
+		reached := *struck
+		m.Heal()
+		m.Advance(2 * time.Minute)
+		for _, c := range m.sold() {
+			m.Must(c.Remote == 0 || c.Status == op.ChannelOpen, "a channel that was paid for stays open", c)
+		}
+		return reached
+	})
+}
+
 func TestTheHubsOwnPaymentOpensAChannel(t *testing.T) {
 	m := newMarket(t)
 	rig.Equal(m.World, "status", m.pay(m.hub, m.invoice(firstAmount), 3*time.Second).Status, op.PaymentSucceeded)
