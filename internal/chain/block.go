@@ -54,6 +54,9 @@ type Block struct {
 	// Provisional says that an independent server has yet to search up to this block, so a Replay may follow.
 	Provisional bool
 
+	// seal is what encodeSeal gave, for a block that may become a Client's tip.
+	seal []byte
+
 	byID     map[chainhash.Hash]*Tx
 	spenders map[wire.OutPoint]*Tx
 	paying   map[string][]wire.OutPoint

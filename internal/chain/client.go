@@ -90,6 +90,8 @@ type Client struct {
 	dates       dates
 	// headers end at the tip. They are nil on regtest.
 	headers *consensus.Headers
+	// seal is the tip's, or nil.
+	seal []byte
 	// work is the tip's, if the server says.
 	work Hex
 	// window is how many blocks to ask for at once.

@@ -88,6 +88,9 @@ func (c *Client) block(ctx context.Context, at Cursor) (*Block, error) {
 // keep takes a block from verifyBlock.
 func (c *Client) keep(height int32, msg *wire.MsgBlock) *Block {
 	b, size := NewBlock(height, msg), msg.SerializeSize()
+	if height >= c.tip.Height {
+		b.seal = encodeSeal(c.network, msg)
+	}
 	if height > c.tip.Height-pricedBlocks {
 		c.prices.note(height, msg, blockchain.CalcBlockSubsidy(height, c.network.Params))
 	}

@@ -100,7 +100,7 @@ func (c *Client) moveTip(ctx context.Context) error {
 	// A suspension must be known before the blocks that it hid are, even one before the first tick.
 	c.lookout.Beat(time.Now())
 	c.lookout.Answered(asked, Report{
-		Height: c.tip.Height, Stamp: c.tipStamp(), Checked: c.headers, Pace: c.dates.pace,
+		Height: c.tip.Height, Stamp: c.tipStamp(), Checked: c.headers, Seal: c.seal, Pace: c.dates.pace,
 		Headers: max(info.Headers, info.Blocks), Claimed: c.inquiry.height, Initial: info.InitialBlockDownload,
 		Unpriced: c.awaitsEstimate(),
 	})
@@ -170,6 +170,10 @@ func (c *Client) adopt(ctx context.Context, hash chainhash.Hash) error {
 		clear(c.best)
 	}
 	c.tip, c.headers, c.work, c.dates = tip, checked, header.Work, dates{stamp: time.Unix(header.Time, 0)}
+	c.seal = nil
+	if b := c.blocks.byHash[hash]; b != nil {
+		c.seal = b.seal
+	}
 	c.noteBest(tip)
 	return nil
 }

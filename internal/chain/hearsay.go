@@ -10,7 +10,7 @@ import (
 	"harborlane.example/spliced/internal/ln"
 )
 
-// This file has what a Lookout learns from peers. Where headers are costly, one peer can prove that we are behind. A node
+// This file has what a Lookout learns from peers. Where headers are costly or blocks are signed, one peer can prove that we are behind. A node
 // that serves a crowd then takes nobody's word for it, since a crowd can be bought.
 
 const (
@@ -78,6 +78,30 @@ func (l *Lookout) Shown(now time.Time, height int32, evidence []byte) {
 	}
 }
 
+// Seal returns what proves our tip to a peer on a signet, or nil.
+func (l *Lookout) Seal() []byte {
+	if l == nil {
+		return nil
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.report.Seal
+}
+
+// ShownSeal takes a peer's Seal.
+func (l *Lookout) ShownSeal(now time.Time, raw []byte) {
+	seal := decodeSeal(raw)
+	if l == nil || seal == nil {
+		return
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if height := l.report.Checked.SealedHeight(seal, max(l.sealed.height, l.report.Height+maxLag+1)); height > 0 {
+		l.sealed = claim{"a peer's signed block", height, now}
+		l.weigh(now)
+	}
+}
+
 // peersClaim is the height that the peers have made credible.
 func (l *Lookout) peersClaim(now time.Time) claim {
 	if now.Sub(l.rumour.at) > hearsayLife {
@@ -87,7 +111,12 @@ func (l *Lookout) peersClaim(now time.Time) claim {
 		return claim{who: "a peer's headers", height: max(l.evidenceAt, l.report.Height+consensus.EvidenceLength)}
 	}
 	l.evidence = nil
-	if !l.overdue(now) || l.Quorum > 1 && l.report.Checked.Costly() {
+	// A proof lapses only while our own chain grows, as it would if the signers had left that block's.
+	if (!l.moved.After(l.sealed.at) || now.Sub(l.sealed.at) <= hearsayLife) && l.sealed.height-maxLag > l.report.Height {
+		return l.sealed
+	}
+	l.sealed = claim{}
+	if provable := l.report.Checked.Costly() || l.report.Seal != nil; !l.overdue(now) || l.Quorum > 1 && provable {
 		return claim{}
 	}
 	return l.rumour

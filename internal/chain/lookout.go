@@ -33,7 +33,7 @@ type Lookout struct {
 	MaxTipAge time.Duration
 	// Period is the time between calls of Beat. If it is zero, only Woke tells of a suspension.
 	Period time.Duration
-	// Quorum is the fewest peers whose word counts. If it is several, no word counts where headers are costly.
+	// Quorum is the fewest peers whose word counts. If it is several, no word counts where blocks can be proved.
 	Quorum int
 	// Floating says that the Source's fee rate comes from its server.
 	Floating bool
@@ -72,6 +72,8 @@ type Lookout struct {
 	// evidence is a peer's proof of blocks that we lack, and evidenceAt the height that it gave.
 	evidence   []byte
 	evidenceAt int32
+	// sealed is the best height that a peer has lately proved on a signet.
+	sealed claim
 }
 
 // claim is somebody's word that a height has been reached.

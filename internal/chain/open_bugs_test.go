@@ -13,7 +13,7 @@ import (
 	"harborlane.example/spliced/internal/ln"
 )
 
-// A test chain's headers are cheap, so they prove nothing.
+// On regtest anybody can make blocks, so they prove nothing.
 func TestOpenBugACrowdBlindsASoundServerInALongGap(t *testing.T) {
 	const pace = 10 * time.Minute
 	w := newWatch(&chain.Lookout{Quorum: 2})

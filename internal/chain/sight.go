@@ -77,6 +77,8 @@ type Report struct {
 	ClockAhead time.Duration
 	// Checked, if set, has the headers up to there.
 	Checked *consensus.Headers
+	// Seal, if set, proves a signet's tip to a peer.
+	Seal []byte
 	// Pace, if set, is that of the blocks before it.
 	Pace time.Duration
 	// Headers is the best height that it has heard of.

@@ -10,6 +10,8 @@ type Height struct {
 	Height uint32
 	// Headers, if any, are the last of the sender's best chain.
 	Headers []byte
+	// Seal, if any, proves the last block of that chain on a signet.
+	Seal []byte
 	Extension
 }
 
@@ -17,5 +19,8 @@ func (m *Height) layout(c *Coder) {
 	c.U32(&m.Height)
 	if c.Record(1, len(m.Headers) > 0) {
 		c.Rest(&m.Headers)
+	}
+	if c.Record(3, len(m.Seal) > 0) {
+		c.Rest(&m.Seal)
 	}
 }

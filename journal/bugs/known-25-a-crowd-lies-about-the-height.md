@@ -20,9 +20,22 @@ One such peer is enough, at any age of the tip, and a hub takes no bare word. A 
 
 **Cost.** 242 bytes in each answer. A hub none of whose sampled peers has upgraded notices a stall of all its servers after 3 hours, and not 50 minutes. With one that has, it notices after three blocks.
 
-## Given up on test chains
+## Fixed on signet
 
-A signet's headers are cheap, and its signatures are in its blocks. So in a long gap there, and on a chain whose blocks come on command, a node has the same inputs from a crowd that lies as from a server that has stalled. It must refuse in both or in neither, and forwarding on a stalled
+We had given signet up because its headers are cheap and its signatures are in its blocks. That was wrong. BIP 325 signs a Merkle root that differs from the header's only in the coinbase,
+so the header, the coinbase and its branch prove the signature, and the coinbase states the height.
+
+A peer's `height` now carries that *seal* of its tip (`chain/seal.go`, `chain/consensus/seal.go`). It counts if it is 3 or more blocks ahead and dated after our median time. A hub whose own tip has a seal takes no bare word.
+A solution must fail for another block, or on a signet whose challenge is `OP_TRUE` one peer could blind a hub, where it now takes a crowd.
+
+**Tests.** `TestOnSignetACrowdMustShowASignedBlock`, `TestOnASignetThatAnybodyCanSignPeersAreStillBelieved` and `FuzzSeal`.
+
+**Cost.** A few hundred bytes in each answer. Light phones and 0.4.0 have no seals, so a signet hub with only those peers notices a stall of all its servers by the age of its tip. That is after 24 paces and not 5, and on a chain with no pace only if `chain.max_tip_age` is set.
+
+## No fix is possible where anybody can make blocks
+
+That is regtest, and a signet with no secret key. A liar there can mine valid blocks on our tip and keep them from our server. It then sends the very bytes that an honest peer sends when our server has stalled, and the server answers the same in both cases.
+So no rule, and no new message, can tell the two apart. A node must refuse in both or in neither, and forwarding on a stalled
 server has [cost 200,000 sat](../seeing-the-chain.md#the-problem), where the lie costs retries. `TestOpenBugACrowdBlindsASoundServerInALongGap` shows it. A second reading tried four ways to tell them apart:
 
 | Way | Why not |

@@ -8,7 +8,6 @@ import (
 	"slices"
 
 	"github.com/btcsuite/btcd/blockchain"
-	"github.com/btcsuite/btcd/btcutil/v2"
 	"github.com/btcsuite/btcd/txscript/v2"
 	"github.com/btcsuite/btcd/wire/v2"
 )
@@ -29,12 +28,16 @@ func (n *Network) checkSignature(block *wire.MsgBlock) error {
 	if err != nil {
 		return fmt.Errorf("%w: %w", ErrUnsigned, err)
 	}
-	spent := txscript.NewCannedPrevOutputFetcher(n.Challenge, 0)
-	engine, err := txscript.NewEngine(n.Challenge, tx, 0, signetFlags, nil, txscript.NewTxSigHashes(tx, spent), 0, spent)
-	if err != nil || engine.Execute() != nil {
+	if !n.solves(tx) {
 		return ErrUnsigned
 	}
 	return nil
+}
+
+func (n *Network) solves(tx *wire.MsgTx) bool {
+	spent := txscript.NewCannedPrevOutputFetcher(n.Challenge, 0)
+	engine, err := txscript.NewEngine(n.Challenge, tx, 0, signetFlags, nil, txscript.NewTxSigHashes(tx, spent), 0, spent)
+	return err == nil && engine.Execute() == nil
 }
 
 // SignetSpend returns BIP 325's "to_sign" transaction, whose input has the block's solution and must satisfy the challenge.
@@ -42,18 +45,18 @@ func (n *Network) SignetSpend(block *wire.MsgBlock) (*wire.MsgTx, error) {
 	if len(block.Transactions) == 0 {
 		return nil, errors.New("it has no coinbase")
 	}
-	coinbase := block.Transactions[0].Copy()
+	return n.signetSpend(NewSeal(block))
+}
+
+func (n *Network) signetSpend(seal *Seal) (*wire.MsgTx, error) {
+	coinbase := seal.Coinbase.Copy()
 	commitment := witnessCommitment(coinbase)
 	if commitment == nil {
 		return nil, errors.New("it has no witness commitment")
 	}
 	var solution []byte
 	commitment.PkScript, solution = cutSolution(commitment.PkScript)
-	txs := []*btcutil.Tx{btcutil.NewTx(coinbase)}
-	for _, tx := range block.Transactions[1:] {
-		txs = append(txs, btcutil.NewTx(tx))
-	}
-	root, header := blockchain.CalcMerkleRoot(txs, false), &block.Header
+	root, header := seal.rootWith(coinbase), &seal.Header
 	signed := slices.Concat(binary.LittleEndian.AppendUint32(nil, uint32(header.Version)), header.PrevBlock[:], root[:])
 	signed = binary.LittleEndian.AppendUint32(signed, uint32(header.Timestamp.Unix()))
 

@@ -118,7 +118,8 @@ func (s *survey) askUnlessResting(r *remote) {
 // tellHeight answers only with what the shard has read, so that nodes cannot talk each other into blocks
 // that do not exist.
 func (s *survey) tellHeight(r *remote) {
-	r.conn.Out = append(r.conn.Out, &lnwire.Height{Height: uint32(s.shared.Height), Headers: s.Chain.Lookout().Evidence()})
+	lookout := s.Chain.Lookout()
+	r.conn.Out = append(r.conn.Out, &lnwire.Height{Height: uint32(s.shared.Height), Headers: lookout.Evidence(), Seal: lookout.Seal()})
 }
 
 func (s *survey) heardHeight(r *remote, m *lnwire.Height) {
@@ -127,5 +128,6 @@ func (s *survey) heardHeight(r *remote, m *lnwire.Height) {
 		s.heard = max(s.heard, int32(m.Height))
 		s.Chain.Lookout().Hearsay(s.shared.Now, r.id, int32(m.Height))
 		s.Chain.Lookout().Shown(s.shared.Now, int32(m.Height), m.Headers)
+		s.Chain.Lookout().ShownSeal(s.shared.Now, m.Seal)
 	}
 }
