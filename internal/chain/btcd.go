@@ -29,18 +29,12 @@ func (c *Client) inquire(ctx context.Context) {
 	if now.Sub(c.inquiry.at).Abs() < inquiryPolls*c.poll {
 		return
 	}
-	ctx, cancel := context.WithTimeout(ctx, c.rpc.patience/2)
-	defer cancel()
 	var peers []struct {
 		Inbound                       bool
 		StartingHeight, CurrentHeight int32
 	}
-	var totals struct{ TimeMillis int64 }
 	active, _ := c.rpc.current()
-	_ = active.batch(ctx, newCall(&peers, "getpeerinfo"), newCall(&totals, "getnettotals")) // each stays empty then
-	if totals.TimeMillis != 0 {
-		active.noteDate(now, time.UnixMilli(totals.TimeMillis))
-	}
+	c.askTime(ctx, active, newCall(&peers, "getpeerinfo"))
 	var heights []int32
 	for _, p := range peers {
 		if !p.Inbound { // Anybody can call it, and claim anything.
@@ -50,5 +44,17 @@ func (c *Client) inquire(ctx context.Context) {
 	c.inquiry = inquiry{at: now}
 	if slices.Sort(heights); len(heights) > 0 {
 		c.inquiry.height = heights[(len(heights)-1)/2]
+	}
+}
+
+// askTime notes a server's clock, and makes other calls in the same batch. The result of any that fails stays empty.
+func (c *Client) askTime(ctx context.Context, of *server, others ...*call) {
+	ctx, cancel := context.WithTimeout(ctx, c.rpc.patience/2)
+	defer cancel()
+	var totals struct{ TimeMillis int64 }
+	asked := time.Now()
+	_ = of.batch(ctx, append(others, newCall(&totals, "getnettotals"))...)
+	if totals.TimeMillis != 0 {
+		of.noteDate(asked, time.UnixMilli(totals.TimeMillis))
 	}
 }

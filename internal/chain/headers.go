@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/btcsuite/btcd/chainhash/v2"
@@ -18,7 +19,7 @@ import (
 // errMoreHeaders ends a turn that has made progress, so that a long walk back does not hold up the polls.
 var errMoreHeaders = errors.New("earlier headers are still to be read")
 
-// SlowClock is how far behind our clock may be. A node that refused true blocks for its own clock's sake could not punish
+// SlowClock is how far behind our clock may be unnoticed. A node that refused true blocks for its own clock's sake could not punish
 // a cheat, while a forger gains at most an eighth off the difficulty by dating its blocks that much later.
 const SlowClock = 48 * time.Hour
 
@@ -58,7 +59,7 @@ func (c *Client) checkTip(ctx context.Context, tip Cursor, prev chainhash.Hash) 
 		if err != nil {
 			return nil, err
 		}
-		branch, err = branch.Extend(fork, headers, time.Now().Add(SlowClock))
+		branch, err = c.extend(ctx, branch, fork, headers)
 		if err != nil {
 			return nil, badChain(err)
 		}
@@ -71,6 +72,19 @@ func (c *Client) checkTip(ctx context.Context, tip Cursor, prev chainhash.Hash) 
 		return nil, badChain(fmt.Errorf("the server has gone from height %d to a chain with less work, at %d", c.tip.Height, tip.Height))
 	}
 	return branch, c.checkTipBlock(ctx, tip)
+}
+
+// extend takes headers that are too late for our clock if they are not for the server's. That is only its word, so the difficulty
+// is bounded as for a light phone, and the node is blind while it reads them.
+func (c *Client) extend(ctx context.Context, branch *consensus.Headers, fork int32, headers []wire.BlockHeader) (*consensus.Headers, error) {
+	latest := time.Now().Add(SlowClock)
+	longer, err := branch.ExtendAhead(fork, headers, latest)
+	if err != nil || !slices.ContainsFunc(headers, func(h wire.BlockHeader) bool { return h.Timestamp.After(latest) }) {
+		return longer, err
+	}
+	active, _ := c.rpc.current()
+	c.askTime(ctx, active)
+	return branch.Extend(fork, headers, latest.Add(max(0, -time.Duration(active.ahead.Load()))))
 }
 
 // checkTipBlock proves what headers cannot: the height, and that a signet's signers have built on this chain. Readers then find the block in the cache.

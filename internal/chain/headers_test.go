@@ -159,6 +159,35 @@ func TestASlowClockStillFollowsTheChain(t *testing.T) {
 	require.Equal(t, sim.Tip(), dial(t, chain.Config{Network: network, URL: serve(t, sim).url}).Tip())
 }
 
+// serveAhead serves a chain from a host whose clock is that far ahead of ours. A btcd tells the time only if it is asked.
+func serveAhead(t *testing.T, sim *simchain.Chain, ahead time.Duration, btcd bool) string {
+	f := chaintest.NewFaulty(t, serve(t, sim).url)
+	f.Set(chaintest.Fault{Behind: -ahead, Undated: btcd})
+	return f.URL
+}
+
+func TestAVerySlowClockHidesNoBlock(t *testing.T) {
+	const slow = 365 * 24 * time.Hour
+	for _, btcd := range []bool{false, true} {
+		network := chaintest.Miniature(simchain.Signet)
+		sim := simchain.NewOn(network, time.Now().Add(slow))
+		c, at := dial(t, chain.Config{Network: network, URL: serveAhead(t, sim, slow, btcd)}), sim.Tip()
+		require.Contains(t, c.Lookout().Sight(time.Now()).Reason, "clock is slow")
+		require.Equal(t, sim.Mine(time.Now().Add(slow)).Cursor, next(t, c, at).Cursor)
+	}
+}
+
+func TestAServersClockCannotLowerTheDifficulty(t *testing.T) {
+	const ahead = 365 * 24 * time.Hour
+	network := chaintest.Miniature(consensus.Mainnet)
+	sim := mineTo(simchain.NewOn(network, lastWeek), 3*chaintest.Period-2)
+	for range 2 {
+		sim.Mine(time.Now().Add(ahead))
+	}
+	_, err := chain.Dial(t.Context(), chain.Config{Network: network, URL: serveAhead(t, sim, ahead, false)})
+	require.ErrorContains(t, err, "in the future")
+}
+
 func TestAServerWhoseChainIsRefusedDoesNotCountAsAhead(t *testing.T) {
 	network := chaintest.Miniature(consensus.Mainnet)
 	sound, forged := mineTo(simchain.NewOn(network, lastWeek), 5), mineTo(simchain.NewOn(network, lastWeek), 20)

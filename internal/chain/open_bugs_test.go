@@ -42,6 +42,7 @@ func TestOpenBugARiseThatNeitherAServerNorABlockShowsIsMissed(t *testing.T) {
 	openbugs.Expect(t, "field-5", c.FeeRate() >= r.FeeRate(), "the node's rate follows the market", c.FeeRate())
 }
 
+// The server's clock is as slow as ours. A real one would refuse the block itself.
 func TestOpenBugAVerySlowClockHidesNewBlocks(t *testing.T) {
 	network := chaintest.Miniature(simchain.Signet)
 	sim := simchain.NewOn(network, time.Now())
@@ -49,4 +50,12 @@ func TestOpenBugAVerySlowClockHidesNewBlocks(t *testing.T) {
 	sim.Mine(time.Now().Add(72 * time.Hour))
 	require.Eventually(t, func() bool { return c.Tip() == sim.Tip() || c.Lookout().Doubt(time.Now()) != "" }, patience, time.Millisecond)
 	openbugs.Expect(t, "unlisted-18", c.Tip() == sim.Tip(), "a node whose clock is three days slow reads blocks")
+}
+
+func TestOpenBugAServerIsBelievedThatAnOutputIsSpent(t *testing.T) {
+	r := newRig(t, 1)
+	require.True(t, outputs(t, dial(t, chain.Config{URL: r.url}), r.coins...)[0].Unspent)
+	f := chaintest.NewFaulty(t, r.url)
+	f.Set(chaintest.Fault{Emptied: true})
+	openbugs.Expect(t, "unlisted-18", outputs(t, dial(t, chain.Config{URL: f.URL}), r.coins...)[0].Unspent, "a node knows which outputs are unspent")
 }

@@ -26,6 +26,8 @@ type Fault struct {
 	Down, Hung, WarmingUp bool
 	// Pruned refuses every block.
 	Pruned bool
+	// Emptied calls every output spent.
+	Emptied bool
 	// StuckAt, if set, is its tip. With Syncing it admits to the headers past that.
 	StuckAt chain.Cursor
 	Syncing bool
@@ -39,6 +41,8 @@ type Fault struct {
 	PeersAt int32
 	// Behind is how slow its clock is.
 	Behind time.Duration
+	// Undated has it tell the time only in getnettotals, as btcd does.
+	Undated bool
 	// Work, if set, is that of the block with that hash.
 	Work map[chainhash.Hash]string
 }
@@ -98,6 +102,9 @@ func (f *Faulty) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		fault.spoil(calls[i].Method, calls[i].Params, reply)
 	}
 	w.Header().Set("Date", time.Now().Add(-fault.Behind).UTC().Format(http.TimeFormat))
+	if fault.Undated {
+		w.Header()["Date"] = nil
+	}
 	_ = json.NewEncoder(w).Encode(replies) // the caller may have gone
 }
 
@@ -110,12 +117,16 @@ func (f *Fault) spoil(method string, params []any, reply map[string]any) {
 		reply["result"], reply["error"] = nil, chain.RPCError{Code: chain.CodeWarmingUp, Message: "Loading block index…"}
 	case f.Pruned && method == "getblock":
 		reply["result"], reply["error"] = nil, chain.RPCError{Code: chain.CodeMisc, Message: "Block not available (pruned data)"}
+	case f.Emptied && method == "gettxout":
+		reply["result"] = nil
 	case method == f.Lacks:
 		reply["result"], reply["error"] = nil, chain.RPCError{Code: chain.CodeNoMethod, Message: "Method not found"}
 	case method == f.Refuses:
 		reply["result"], reply["error"] = nil, chain.RPCError{Code: chain.CodeMisc, Message: "not for you"}
 	case method == "getblockhash" && params[0] == 0.0 && f.Genesis != chainhash.Hash{}:
 		reply["result"] = f.Genesis
+	case method == "getnettotals" && f.Undated:
+		reply["result"], reply["error"] = map[string]any{"timemillis": time.Now().Add(-f.Behind).UnixMilli()}, nil
 	case method == "getpeerinfo" && f.PeersAt != 0:
 		reply["result"] = []map[string]any{{"startingheight": f.PeersAt}, {"inbound": true, "currentheight": 1 << 30}, {"inbound": true, "currentheight": 1 << 30}}
 	case method == "getblockheader" && params[1] == true && f.PeersAt != 0:
