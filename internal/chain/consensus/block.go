@@ -6,6 +6,7 @@ import (
 
 	"github.com/btcsuite/btcd/blockchain"
 	"github.com/btcsuite/btcd/btcutil/v2"
+	"github.com/btcsuite/btcd/chainhash/v2"
 	"github.com/btcsuite/btcd/wire/v2"
 )
 
@@ -38,4 +39,22 @@ func (n *Network) CheckHeight(coinbase *wire.MsgTx, height int32) error {
 		return nil
 	}
 	return blockchain.CheckSerializedHeight(btcutil.NewTx(coinbase), height)
+}
+
+// MerkleRoot returns that of a block with these transactions, or zero if there are none.
+func MerkleRoot(ids []chainhash.Hash) chainhash.Hash {
+	if len(ids) == 0 {
+		return chainhash.Hash{}
+	}
+	for len(ids) > 1 {
+		ids = levelAbove(ids)
+	}
+	return ids[0]
+}
+
+func levelAbove(level []chainhash.Hash) (above []chainhash.Hash) {
+	for pair := range slices.Chunk(level, 2) {
+		above = append(above, blockchain.HashMerkleBranches(&pair[0], &pair[len(pair)-1]))
+	}
+	return above
 }

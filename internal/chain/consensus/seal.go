@@ -1,8 +1,6 @@
 package consensus
 
 import (
-	"slices"
-
 	"github.com/btcsuite/btcd/blockchain"
 	"github.com/btcsuite/btcd/btcutil/v2"
 	"github.com/btcsuite/btcd/chainhash/v2"
@@ -22,11 +20,7 @@ func NewSeal(block *wire.MsgBlock) *Seal {
 	seal := &Seal{Header: block.Header, Coinbase: block.Transactions[0]}
 	level, _ := block.TxHashes() // It never fails.
 	for len(level) > 1 {
-		var above []chainhash.Hash
-		for pair := range slices.Chunk(level, 2) {
-			above = append(above, blockchain.HashMerkleBranches(&pair[0], &pair[len(pair)-1]))
-		}
-		seal.Branch, level = append(seal.Branch, level[1]), above
+		seal.Branch, level = append(seal.Branch, level[1]), levelAbove(level)
 	}
 	return seal
 }

@@ -35,6 +35,9 @@ type aside struct {
 	asked  map[wire.OutPoint]bool
 	spends spenders
 	lists  map[listID][]entry
+	// known says which transactions the server has, and unscannable which blocks it has not given whole.
+	known       map[chainhash.Hash]bool
+	unscannable map[int32]bool
 	// old says that the server cannot look up an outpoint.
 	old bool
 }
@@ -44,7 +47,10 @@ type spenders map[wire.OutPoint]entry
 
 func (s *session) currentAside() *aside {
 	if tip := s.announced(); tip != s.aside.tip {
-		s.aside = aside{tip: tip, asked: map[wire.OutPoint]bool{}, spends: spenders{}, lists: map[listID][]entry{}, old: s.aside.old}
+		s.aside = aside{
+			tip: tip, asked: map[wire.OutPoint]bool{}, spends: spenders{}, lists: map[listID][]entry{}, old: s.aside.old,
+			known: map[chainhash.Hash]bool{}, unscannable: map[int32]bool{},
+		}
 	}
 	return &s.aside
 }

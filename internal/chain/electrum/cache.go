@@ -111,11 +111,9 @@ func (c *cache) addOutput(o knownOutput) {
 	c.outputs[o.At], c.unsaved = o, true
 }
 
-// load ignores a file that is not whole.
 func (c *cache) load(path string) {
-	data, err := os.ReadFile(path)
 	var outputs []knownOutput
-	if err != nil || len(data) < sha256.Size || [sha256.Size]byte(data) != sha256.Sum256(data[sha256.Size:]) || cbor.Unmarshal(data[sha256.Size:], &outputs) != nil {
+	if !readChecked(path, &outputs) {
 		return
 	}
 	for _, o := range outputs {
@@ -134,7 +132,17 @@ func (c *cache) save(path string) error {
 	for i, at := range c.order {
 		outputs[i] = c.outputs[at]
 	}
-	data, err := cbor.Marshal(outputs)
+	return writeChecked(path, outputs)
+}
+
+// readChecked reports whether the file is whole.
+func readChecked(path string, into any) bool {
+	data, err := os.ReadFile(path)
+	return err == nil && len(data) >= sha256.Size && [sha256.Size]byte(data) == sha256.Sum256(data[sha256.Size:]) && cbor.Unmarshal(data[sha256.Size:], into) == nil
+}
+
+func writeChecked(path string, value any) error {
+	data, err := cbor.Marshal(value)
 	if err != nil {
 		return err
 	}

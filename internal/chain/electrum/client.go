@@ -26,7 +26,7 @@ import (
 const beat = time.Second
 
 // The files in Config.Dir.
-const headersFile, outputsFile, allowancesFile, leadFile = "headers.cache", "outputs.cache", "allowances.cache", "clock.cache"
+const headersFile, outputsFile, allowancesFile, leadFile, scansFile = "headers.cache", "outputs.cache", "allowances.cache", "clock.cache", "scans.cache"
 
 // Config describes a Client.
 type Config struct {
@@ -54,6 +54,7 @@ type Client struct {
 	paced   bool
 	lookout *chain.Lookout
 	cache   *cache
+	scans   scans
 	// downloading is held by the session whose turn it is to download headers.
 	downloading chan struct{}
 	// drafts is what the look-ups for peers share.
@@ -95,6 +96,7 @@ func Dial(ctx context.Context, cfg Config) (*Client, error) {
 		fees:    market{rate: rate, initial: rate},
 		lookout: &chain.Lookout{MaxTipAge: cfg.MaxTipAge, Period: beat, Floating: floating, ByArrival: true},
 		cache:   newCache(), downloading: make(chan struct{}, 1), readers: map[string]*reader{}, updated: make(chan struct{}),
+		scans: scans{of: map[string]trail{}},
 	}
 	if c.dial == nil {
 		c.dial = dialTCP
@@ -125,12 +127,15 @@ func (c *Client) openFiles(dir string) (save func() error) {
 	file, outputs := &headerFile{path: filepath.Join(dir, headersFile)}, filepath.Join(dir, outputsFile)
 	c.best = file.load(c.network)
 	c.cache.load(outputs)
+	scanned := filepath.Join(dir, scansFile)
+	c.scans.load(scanned)
 	allowances := &allowanceFile{path: filepath.Join(dir, allowancesFile), servers: c.servers}
 	allowances.load()
 	clock := &clockFile{path: filepath.Join(dir, leadFile)}
 	c.lead = clock.load()
 	return func() error {
-		return errors.Join(file.save(c.network, c.headers(), c.lowestReader()), c.cache.save(outputs), allowances.save(), clock.save(c.clockLead()))
+		return errors.Join(file.save(c.network, c.headers(), c.lowestReader()), c.cache.save(outputs), c.scans.save(scanned),
+			allowances.save(), clock.save(c.clockLead()))
 	}
 }
 

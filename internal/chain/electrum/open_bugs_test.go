@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/btcsuite/btcd/wire/v2"
 	"github.com/stretchr/testify/require"
 
 	"harborlane.example/spliced/internal/lab/openbugs"
@@ -13,20 +12,14 @@ import (
 	"harborlane.example/spliced/internal/ln"
 )
 
-// Its server cannot look up an outpoint, and gives neither list of any script that the spend pays.
+// Its server cannot look up an outpoint, gives neither list of any script that the spend pays, and meters its clients.
 func TestOpenBugAFloodOfTheFundingsScriptHidesItsSpend(t *testing.T) {
 	inWorld(t, func(w *world) {
-		f, funding := w.watchFunding()
-		f.query.Filter.AddMarks(funding, output(1).PkScript)
-		w.behind(func(r *request) string {
-			return map[bool]string{true: refusedForSize}[r.is("listunspent", hashScript(output(1).PkScript))]
-		})
-		for range 3 {
-			w.fund(output(0), output(1))
-		}
+		f, funding := w.watchFlooded()
+		w.behind(refusingUnspent)
+		w.overrule(independent, asElectrumX)
 		require.NoError(w, w.sim.Submit(spend(funding, 0, 90_000)))
 		w.mine(1)
-		w.fronts[independent].MaxHistory, w.fronts[hubs].MaxHistory = 3, 3
 		w.start()
 		f.read(time.Minute)
 		require.NotEmpty(w, w.sight().Blind)
@@ -37,16 +30,9 @@ func TestOpenBugAFloodOfTheFundingsScriptHidesItsSpend(t *testing.T) {
 // Anybody may sweep an anchor, and the list of unspent outputs then lacks its commitment.
 func TestOpenBugASweptAnchorIsNoMark(t *testing.T) {
 	inWorld(t, func(w *world) {
-		f, funding := w.watchFunding()
-		f.query.Filter.AddMarks(funding, output(1).PkScript)
-		for range 3 {
-			w.fund(output(0), output(1))
-		}
-		cheat := spend(funding, 0, 90_000)
-		require.NoError(w, w.sim.Submit(cheat))
-		require.NoError(w, w.sim.Submit(spend(wire.OutPoint{Hash: cheat.TxHash()}, 1, 80_000)))
-		w.mine(1)
-		w.fronts[independent].MaxHistory, w.fronts[hubs].MaxHistory = 3, 3
+		f, funding := w.watchFlooded()
+		w.overrule(independent, asElectrumX)
+		w.cheatAndSweep(funding)
 		w.start()
 		f.read(time.Minute)
 		require.NotEmpty(w, w.sight().Blind)

@@ -2,6 +2,7 @@ package electrum
 
 import (
 	"cmp"
+	"encoding/json"
 	"errors"
 	"fmt"
 
@@ -56,6 +57,19 @@ type coinbaseProof struct {
 }
 
 func (c coinbaseProof) id() chainhash.Hash { return cmp.Or(c.ID.hash, c.OldID.hash) }
+
+// positioned answers id_from_pos when no proof is asked for. It is a bare id, which electrs wraps as it would with one.
+type positioned txID
+
+func (p *positioned) UnmarshalJSON(raw []byte) error {
+	var wrapped coinbaseProof
+	if raw[0] != '{' {
+		return json.Unmarshal(raw, (*txID)(p))
+	}
+	err := json.Unmarshal(raw, &wrapped)
+	p.hash = wrapped.id()
+	return err
+}
 
 // checkDepth fails unless p is as long as the coinbase's proof. A mined transaction of 64 bytes can pose as an inner node
 // of the tree, with a false transaction one level below it (CVE-2017-12842). A coinbase cannot.

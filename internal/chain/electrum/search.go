@@ -36,6 +36,9 @@ type searcher struct {
 	aside aside
 	// suspects has those that are left to sift, each with the length of the shortest list that has it.
 	suspects map[suspect]int
+	// untraced has the outputs that are left to scan for, and scanning is the block that is being read, or nil.
+	untraced map[wire.OutPoint]bool
+	scanning *blockScan
 }
 
 type history struct {
@@ -46,6 +49,7 @@ type history struct {
 func newSearcher() searcher {
 	return searcher{
 		histories: map[scriptHash]history{}, unlisted: map[scriptHash]bool{}, proved: map[chain.Receipt]minedTx{}, suspects: map[suspect]int{},
+		untraced: map[wire.OutPoint]bool{},
 	}
 }
 

@@ -1,6 +1,7 @@
 package electrum
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"encoding/json"
@@ -41,6 +42,8 @@ type server struct {
 	overlong map[scriptHash]bool
 	// bulky says the same of its transactions.
 	bulky bool
+	// meters says that it is an ElectrumX, or has throttled a scan.
+	meters bool
 	// sifted says of each suspect that it has given whether that is the spend.
 	sifted map[suspect]bool
 	// paid has the mean rates of its last blocks.
@@ -165,9 +168,11 @@ func (c *Client) lose(one *server, err error, dialled time.Time) {
 }
 
 func (s *session) greet() error {
-	if err := s.call(new(json.RawMessage), "server.version", "spliced", []string{oldestVersion, sessionVersion}); err != nil {
+	var software json.RawMessage
+	if err := s.call(&software, "server.version", "spliced", []string{oldestVersion, sessionVersion}); err != nil {
 		return err
 	}
+	s.server.meters = s.server.meters || bytes.Contains(software, []byte(`"ElectrumX`))
 	var genesis chain.Hex
 	var estimate float64
 	tip := new(announcement)
@@ -245,6 +250,9 @@ func (s *session) watch() error {
 		last.announced, last.waiting = tip, s.listWaiting()
 		s.client.take(s, last)
 		if err := s.sift(); err != nil {
+			return err
+		}
+		if err := s.scan(priced.Add(feesEvery)); err != nil {
 			return err
 		}
 		select {

@@ -20,7 +20,7 @@ type suspect struct {
 	of wire.OutPoint
 }
 
-// addSifted adds the spends that sifting has found to those that the server has looked up, and notes what is left to sift.
+// addSifted adds the spends that sifting or a scan has found to those that the server has looked up, and notes what is left to sift.
 func (s *session) addSifted(lookedUp spenders, f *chain.Filter, outputs outputSet) spenders {
 	spends := maps.Clone(lookedUp)
 	for at := range f.Outputs {
@@ -41,8 +41,17 @@ func (s *session) addSifted(lookedUp spenders, f *chain.Filter, outputs outputSe
 				}
 			}
 		}
-		if _, found := spends[at]; !found {
-			maps.Copy(s.suspects, unsifted)
+		if _, found := spends[at]; found {
+			continue
+		}
+		script := hashScript(out.PkScript)
+		if spend, found := s.client.scans.spend(at, s.client.headers()); found && s.lacksHistory(script) {
+			spends[at] = spend
+			continue
+		}
+		maps.Copy(s.suspects, unsifted)
+		if s.untraceable(at, script, f.Marks[at]) {
+			s.untraced[at] = true
 		}
 	}
 	return spends
