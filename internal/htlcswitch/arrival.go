@@ -35,7 +35,7 @@ func (sw *Switch) JudgeArrival(from ln.NodeID, m *lnwire.ArrivalOffer) (answer *
 	if sw.unable() != nil || inv != nil && inv.promised() {
 		return nil, 0
 	}
-	s, tags := sw.peelArrival(m)
+	s, rivals := sw.peelArrival(m)
 	if s == nil {
 		return answer, 0
 	}
@@ -52,12 +52,10 @@ func (sw *Switch) JudgeArrival(from ln.NodeID, m *lnwire.ArrivalOffer) (answer *
 		for _, p := range s.Parts {
 			answer.Failures = append(answer.Failures, onion.Fail(p.From.Secret, onion.Failure{Code: onion.TemporaryNodeFailure, Cause: onion.CauseBusy}))
 		}
-	case slices.Min(tags) != slices.Max(tags): // The hub keeps the first payer's parts, and waits for the rest of them.
+	case len(rivals) > 0: // The hub keeps the first payer's parts, and waits for the rest of them.
 		answer.Failures = make([][]byte, len(s.Parts))
-		for i, p := range s.Parts {
-			if tags[i] != tags[0] {
-				answer.Failures[i] = onion.Fail(p.From.Secret, p.timeout())
-			}
+		for _, i := range rivals {
+			answer.Failures[i] = onion.Fail(s.Parts[i].From.Secret, s.Parts[i].timeout())
 		}
 	case s.complete() && inv.Preimage != nil:
 		answer.Preimage, inv.Owed = inv.Preimage, m.Push.Msat()
@@ -67,8 +65,8 @@ func (sw *Switch) JudgeArrival(from ln.NodeID, m *lnwire.ArrivalOffer) (answer *
 	return answer, kept
 }
 
-// peelArrival returns nil unless each part is a well-formed payment to us.
-func (sw *Switch) peelArrival(m *lnwire.ArrivalOffer) (_ *set, tags []onion.SetTag) {
+// peelArrival returns nil unless each part is a well-formed payment to us. rivals has the places of those that are not the first payer's.
+func (sw *Switch) peelArrival(m *lnwire.ArrivalOffer) (_ *set, rivals []int) {
 	if len(m.Parts) == 0 || len(m.Parts) > maxParts || m.Push == 0 {
 		return nil, nil
 	}
@@ -79,7 +77,7 @@ func (sw *Switch) peelArrival(m *lnwire.ArrivalOffer) (_ *set, tags []onion.SetT
 		}
 		htlcs[i] = htlc.Incoming{Hash: m.Hash, Onion: p.Onion}
 	}
-	s := new(set)
+	s, tag := new(set), onion.SetTag(0)
 	peeled := sw.peel(htlcs)
 	defer clear(peeled)
 	for i, p := range peeled {
@@ -87,13 +85,17 @@ func (sw *Switch) peelArrival(m *lnwire.ArrivalOffer) (_ *set, tags []onion.SetT
 		if p.code.Malformed() || p.layer.Next != nil || payload == nil || payload.Payment == nil || expiry < payload.Expiry {
 			return nil, nil
 		}
-		tags = append(tags, payload.Set)
+		if joined, ours := tag.Join(payload.Set); i == 0 {
+			tag = payload.Set
+		} else if tag = joined; !ours {
+			rivals = append(rivals, i)
+		}
 		s.Parts = append(s.Parts, &part{
 			From: upstream{Secret: p.layer.Secret}, Hash: m.Hash, Amount: payload.Amount, Stated: payload.Amount, Total: payload.Payment.Total,
 			Expiry: expiry, Secret: &payload.Payment.Secret, Height: uint32(sw.channels.Height()),
 		})
 	}
-	return s, tags
+	return s, rivals
 }
 
 // EndArrival takes the hub's word on an offer that JudgeArrival has accepted.

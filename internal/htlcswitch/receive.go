@@ -166,12 +166,13 @@ func (sw *Switch) receive(p *part, terms partTerms) {
 		sw.giveBack(s, (*part).rejection)
 		known = false
 	}
-	if known && terms.Set != inv.Set { // Its payer may try again once the other's parts have ended.
+	tag, ours := inv.Set.Join(terms.Set)
+	if known && !ours { // Its payer may try again once the other's parts have ended.
 		sw.fail(p.From, p.timeout())
 		return
 	}
 	if !known {
-		s = &set{Deadline: sw.env.Now().Add(setTimeout)}
+		s, tag = &set{Deadline: sw.env.Now().Add(setTimeout)}, terms.Set
 	}
 	s.Parts = append(s.Parts, p)
 	switch complete := s.complete(); {
@@ -186,10 +187,10 @@ func (sw *Switch) receive(p *part, terms partTerms) {
 		sw.setStatus(inv, op.InvoiceHeld)
 	case !known:
 		sw.incomplete = append(sw.incomplete, s)
-		if inv.Set != terms.Set {
-			inv.Set = terms.Set
-			sw.env.Put(hashKey(keyspace.Invoices, inv.Hash), codec.Marshal(inv))
-		}
+	}
+	if inv.Set != tag && !s.complete() {
+		inv.Set = tag
+		sw.env.Put(hashKey(keyspace.Invoices, inv.Hash), codec.Marshal(inv))
 	}
 	sw.sets[p.Hash] = s
 	sw.env.Put(hashKey(keyspace.InvoiceParts, p.Hash), codec.Marshal(s))

@@ -140,6 +140,19 @@ func TestPartsWithDifferentTagsAreNotJoined(t *testing.T) {
 	}
 }
 
+func TestALooseTagJoinsPartsWithNoneButNotAnother(t *testing.T) {
+	mine, theirs := onion.NewSetTag(1, true), onion.NewSetTag(2, true)
+	for _, first := range [][2]onion.SetTag{{mine, 0}, {0, mine}} {
+		_, hub, a, b := twoPhones(t)
+		pay, _ := hub.bill(nil)
+		third := func(from *end, tag onion.SetTag) injected {
+			defer restart(hub)
+			return sendPart(from.far, pay, pay.Amount/3+1, func(_ *htlc.Incoming, p *onion.Payload) { p.Set = tag })
+		}
+		expect(t, []injected{third(a, first[0]), third(a, first[1]), third(b, theirs), third(a, 0)}, "[claimed claimed mpp_timeout claimed]")
+	}
+}
+
 func TestAPaymentHasAtMost128Parts(t *testing.T) {
 	for count, want := range map[int]string{128: "claimed", 129: rejected} {
 		_, hub, a, _ := twoPhones(t)

@@ -14,6 +14,31 @@ const setRecord = 41003
 // SetTag is the same in all parts of one payer's payment, so that a payee does not join them to another payer's. Zero is no tag.
 type SetTag uint32
 
+// looseTag marks a payment of which some parts may lose their tag, at a trampoline that does not pass it on.
+const looseTag SetTag = 1 << 31
+
+// NewSetTag takes a random number.
+func NewSetTag(random uint32, loose bool) SetTag {
+	if loose {
+		return SetTag(random) | looseTag
+	}
+	return SetTag(random) &^ looseTag
+}
+
+// Join returns the tag of a set once it has another part. If that is another payer's, the tag stays.
+func (t SetTag) Join(part SetTag) (_ SetTag, ours bool) {
+	if t == part || min(t, part) == 0 && max(t, part) >= looseTag {
+		return max(t, part), true
+	}
+	return t, false
+}
+
+func (t *SetTag) layout(c *lnwire.Coder) {
+	if c.Record(setRecord, *t != 0) {
+		c.U32((*uint32)(t))
+	}
+}
+
 // Payload is what a payer tells one hop.
 type Payload struct {
 	// Amount and Expiry are those of the next HTLC or, at the last hop, the least that should arrive.
@@ -74,9 +99,7 @@ func (p *Payload) layout(c *lnwire.Coder, room *ln.ShortID) error {
 	if lnwire.Optional(c, 20, &p.Trampoline) {
 		c.Rest(p.Trampoline)
 	}
-	if c.Record(setRecord, p.Set != 0) {
-		c.U32((*uint32)(&p.Set))
-	}
+	p.Set.layout(c)
 	if lnwire.Optional(c, keysendRecord, &p.Keysend) {
 		c.Fixed(p.Keysend[:])
 	}

@@ -22,6 +22,8 @@ type TrampolinePayload struct {
 	// Features are the invoice's.
 	Features lnwire.Features
 	Hints    [][]ln.Hop
+	// Set is for the payee, if Amount is only a part.
+	Set SetTag
 }
 
 // Encode returns the payload as a TLV stream.
@@ -55,6 +57,7 @@ func (p *TrampolinePayload) layout(c *lnwire.Coder) error {
 	if c.Record(hintsRecord, len(p.Hints) > 0) {
 		lnwire.List(c, &p.Hints, 2, func(c *lnwire.Coder, hint *[]ln.Hop) { lnwire.List(c, hint, hopSize, layoutHop) })
 	}
+	p.Set.layout(c)
 	_, err := c.Finish()
 	return err
 }

@@ -201,16 +201,14 @@ func (py *Payer) begin(p *payment) {
 	// A lost state may have had a payment of this name. The failure of one of its parts must not end one of these.
 	p.Next = firstPartNumber + uint32(py.env.Rand().Uint64()>>33)
 	p.Until = py.env.Now().Add(tryFor)
-	if p.To.MultiPart && p.wrapsEveryPart() && format.Active() >= 8 {
-		p.To.Set = onion.SetTag(p.Next)
+	switch {
+	case format.Active() < 8:
+		p.To.Set = 0
+	case p.To.MultiPart && p.Deliver >= p.To.Total: // The relay of a part keeps its payer's tag.
+		p.To.Set = onion.NewSetTag(p.Next, slices.ContainsFunc(p.Nearby.Ways, func(w Way) bool { return w.Route.Trampoline }))
 	}
 	py.env.Create(p.key(), codec.Marshal(p))
 	py.enter(p)
-}
-
-// wrapsEveryPart reports whether we build all the onions that reach the payee. A trampoline builds its own.
-func (p *payment) wrapsEveryPart() bool {
-	return p.Deliver >= p.To.Total && !slices.ContainsFunc(p.Nearby.Ways, func(w Way) bool { return w.Route.Trampoline })
 }
 
 func (py *Payer) enter(p *payment) {

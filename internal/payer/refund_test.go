@@ -64,6 +64,32 @@ func TestOnlyOneOfTwoPayersInPartsSucceeds(t *testing.T) {
 	require.Equal(t, before, other.View().Local)
 }
 
+func TestThePartsOfTwoPhonesAreNotJoinedBehindATrampoline(t *testing.T) {
+	t.Parallel()
+	w := newNetwork(t, setup{})
+	b := w.invoice(w.payee, 120_000_000)
+	var phones []*rig.End
+	for _, name := range []string{"one", "two"} {
+		phone := w.Node(name, rig.Options{})
+		phones = append(phones, w.Open(w.hub, 1_000_000, 80_000_000, phone, phone)[0].Far)
+	}
+	// Each phone's first part reaches the payee, and its second is spoilt.
+	for _, phone := range phones {
+		var sent int
+		rig.Replace(phone.Out, func(add *lnwire.UpdateAddHTLC) []lnwire.Message {
+			if sent++; sent > 1 {
+				add.Onion[len(add.Onion)-1]++
+			}
+			return []lnwire.Message{add}
+		})
+		b.paidBy(phone.Node)
+	}
+	w.settle()
+	for _, phone := range phones {
+		require.Equal(t, op.PaymentFailed, b.at(phone.Node).Status)
+	}
+}
+
 func TestEachOfTwoPayersGetsBackWhatThePayeeDidNotTake(t *testing.T) {
 	t.Parallel()
 	for _, away := range []bool{false, true} {

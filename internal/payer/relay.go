@@ -62,7 +62,7 @@ func (py *Payer) Relay(r *Request) {
 		ID: htlc.PaymentID{Channel: in.Channel, HTLC: in.ID},
 		To: Recipient{
 			Payee: asked.Payee, Hash: in.Hash, Total: asked.Payment.Total, Secret: asked.Payment.Secret, Metadata: asked.Metadata,
-			Hints: asked.Hints, MultiPart: asked.Features.Has(lnwire.BasicMPP), Expiry: asked.Expiry,
+			Hints: asked.Hints, MultiPart: asked.Features.Has(lnwire.BasicMPP), Expiry: asked.Expiry, Set: asked.Set,
 		},
 		partSet: partSet{Deliver: asked.Amount, Budget: in.Amount - r.Fee, Horizon: in.Expiry},
 		Relay:   &relay{In: in.Amount, Secrets: r.Secrets},

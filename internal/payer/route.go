@@ -121,14 +121,18 @@ func (to *Recipient) wrap(env group.Env, hops []onion.Hop) ([]byte, []onion.Secr
 }
 
 func (to *Recipient) payload(amount ln.Msat) []byte {
-	last := onion.Payload{Amount: amount, Expiry: to.Expiry, Metadata: to.Metadata, Keysend: to.Keysend}
+	last := onion.Payload{Amount: amount, Expiry: to.Expiry, Metadata: to.Metadata, Keysend: to.Keysend, Set: to.tagFor(amount)}
 	if to.Keysend == nil {
 		last.Payment = &onion.PaymentData{Secret: to.Secret, Total: to.Total}
 	}
-	if amount < to.Total {
-		last.Set = to.Set
-	}
 	return last.Encode()
+}
+
+func (to *Recipient) tagFor(amount ln.Msat) onion.SetTag {
+	if amount < to.Total {
+		return to.Set
+	}
+	return 0
 }
 
 // maxInnerOnion is what a payment's packet has left after the outer payload's other records, at their longest.
@@ -138,7 +142,7 @@ const maxInnerOnion = 1300 - (3 + 32) - (2 + 8) - (2 + 4) - (1 + 3)
 func (to *Recipient) forTrampoline(amount ln.Msat) *onion.TrampolinePayload {
 	payload := &onion.TrampolinePayload{
 		Amount: amount, Expiry: to.Expiry, Payment: onion.PaymentData{Secret: to.Secret, Total: to.Total},
-		Payee: to.Payee, Metadata: to.Metadata, Hints: to.Hints,
+		Payee: to.Payee, Metadata: to.Metadata, Hints: to.Hints, Set: to.tagFor(amount),
 	}
 	if to.MultiPart {
 		payload.Features = payload.Features.Offer(lnwire.BasicMPP)
