@@ -50,7 +50,7 @@ func (sw *Switch) endUnknown(p, rival *payment, why *op.Error) {
 // A lost state may have paid its key under another hash, as a keysend or a payment to an address.
 func (sw *Switch) mayReuseLostKey(p *payment, failure op.Code) bool {
 	r := sw.review
-	return r != nil && failure.Retryable() && !p.Created.After(r.Halted) && r.Halted.Sub(sw.env.Now()) <= clockJitter
+	return r != nil && failure.Retryable() && !p.Created.After(r.Halted) && !sw.setBackBehind(r.Halted)
 }
 
 // mayHavePaid reports whether an invoice that we have no record of paying is old enough for a lost state to have paid it.

@@ -133,7 +133,7 @@ func (sw *Switch) NoteTip(height int32, stamp time.Time) {
 		case r.FirstTip == 0:
 			r.FirstTip = height
 		case now.Sub(stamp).Abs() <= clockJitter: // The clock is the more exact.
-			r.Mined = now
+			r.Mined = now.Round(0)
 		default:
 			r.Mined = stamp
 		}
@@ -144,6 +144,11 @@ func (sw *Switch) NoteTip(height int32, stamp time.Time) {
 // clockJitter is how far two clocks can differ with neither of them wrong.
 const clockJitter = 2 * time.Minute
 
+// setBackBehind reports whether the clock has gone back behind an earlier reading. Only the date shows that, and not the monotonic clock.
+func (sw *Switch) setBackBehind(read time.Time) bool {
+	return read.Round(0).Sub(sw.env.Now()) > clockJitter
+}
+
 // redateRestore corrects a date that came from a fast clock. The clock that has been set back and the next block each
 // give a date after the restore. It takes the later, since either may be too early, which would let an invoice be paid twice.
 func (sw *Switch) redateRestore() {
@@ -151,9 +156,9 @@ func (sw *Switch) redateRestore() {
 	if r == nil || format.Active() < 8 {
 		return
 	}
-	changed := group.Sooner(r.SetBack, r.At).Sub(sw.env.Now()) > clockJitter
+	changed := sw.setBackBehind(group.Sooner(r.SetBack, r.At))
 	if changed {
-		r.SetBack = sw.env.Now()
+		r.SetBack = sw.env.Now().Round(0)
 	}
 	if !r.SetBack.IsZero() && !r.Mined.IsZero() && (changed || r.Ceiling.IsZero()) {
 		r.Ceiling, changed = slices.MaxFunc([]time.Time{r.SetBack, r.Mined}, time.Time.Compare), true

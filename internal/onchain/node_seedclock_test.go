@@ -106,3 +106,18 @@ func TestAClockThatIsPutRightInTwoStepsRedatesARestoreTwice(t *testing.T) {
 	w.restartPhone(-time.Hour)
 	require.False(t, w.tries(before), "the block bounds a third step")
 }
+
+func TestAClockThatIsPutRightWhileTheNodeRunsRedatesARestore(t *testing.T) {
+	t.Parallel()
+	w := newPhoneTown(t)
+	before := w.Now()
+	w.payer.Stop()
+	w.Sim.SetClock(t, 25*time.Hour)
+	w.payer.RestoreSeed(w.start - 10)
+	w.Run()
+	w.Sim.SetClock(t, time.Minute-25*time.Hour)
+	w.Mine(2)
+	w.Sim.Skip(time.Minute)
+	require.True(t, w.tries(w.Now()))
+	require.False(t, w.tries(before))
+}

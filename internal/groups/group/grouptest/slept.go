@@ -17,3 +17,12 @@ func Slept(t *testing.T, before time.Time, sleep time.Duration) time.Time {
 	require.Equal(t, sleep, after.Round(0).Sub(before))
 	return after
 }
+
+// SetClock changes the date as a host's owner does: from then on the clock has a monotonic reading, which does not jump.
+func (w *World) SetClock(t *testing.T, by time.Duration) {
+	if !w.monotonic {
+		host := time.Now()
+		w.now, w.monotonic = host.Add(w.now.Sub(host)), true
+	}
+	w.now = Slept(t, w.now, by)
+}

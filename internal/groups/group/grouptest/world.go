@@ -21,8 +21,9 @@ type World struct {
 	// Loss is the chance that a message between groups is dropped.
 	Loss float64
 
-	now    time.Time
-	groups []*Group
+	now       time.Time
+	monotonic bool // now has a monotonic reading
+	groups    []*Group
 }
 
 // New returns an empty World.
