@@ -1,9 +1,6 @@
 package wallet
 
 import (
-	"bytes"
-	"cmp"
-	"encoding/binary"
 	"math"
 	"slices"
 	"time"
@@ -117,48 +114,6 @@ func (w *Wallet) describe(id chainhash.Hash, tx *wire.MsgTx, unmined map[wire.Ou
 	}
 	row.Swept = fromScript && row.Change && format.Active() >= 8
 	return row
-}
-
-// The key of an unconfirmed row is a byte with which no height begins, its Order, and then the height at which the listing came to such rows.
-const (
-	unminedMark = 0xff
-	orderEnd    = 1 + 8
-)
-
-// transactions gives both kinds in one answer, so that a block cannot hide one from a page.
-func (w *Wallet) transactions(r *op.ListWalletTxs) *op.Rows {
-	page := w.Feed.Rows(&op.ListRows{Table: op.WalletTable, After: r.After, Limit: r.Limit})
-	after, height := r.After, w.state.Height
-	if len(after) == orderEnd+4 && after[0] == unminedMark {
-		after, height = after[:orderEnd], int32(binary.BigEndian.Uint32(after[orderEnd:]))
-	}
-	for _, row := range w.unminedAt(height) {
-		place := binary.BigEndian.AppendUint64([]byte{unminedMark}, *row.Order)
-		if bytes.Compare(place, after) <= 0 {
-			continue
-		}
-		if len(page.Rows) == r.Limit {
-			page.More = true
-			break
-		}
-		page.Rows = append(page.Rows, op.Row{Key: binary.BigEndian.AppendUint32(place, uint32(height)), Value: codec.Marshal(row)})
-	}
-	return page
-}
-
-// unminedAt lists, as they are now, the published transactions that no block up to a height has. So one that is mined between two pages keeps its place.
-func (w *Wallet) unminedAt(height int32) []*op.WalletTx {
-	rows := slices.DeleteFunc(w.rowsAbove(height), func(row *op.WalletTx) bool { return row.Order == nil })
-	w.lookAhead()
-	unmined := map[wire.OutPoint]ln.Sat{}
-	for _, p := range w.expected() {
-		if row := w.describe(p.id, &wire.MsgTx{TxIn: p.tx.TxIn, TxOut: w.trusted(p)}, unmined); row.Spent+row.Received > 0 {
-			row.Order, row.Relay = &p.Order, *w.relayOf(p.id)
-			rows = append(rows, row)
-		}
-	}
-	slices.SortStableFunc(rows, func(a, b *op.WalletTx) int { return cmp.Compare(*a.Order, *b.Order) })
-	return rows
 }
 
 func (w *Wallet) books() *op.WalletBooks {

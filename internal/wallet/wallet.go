@@ -332,7 +332,7 @@ func (w *Wallet) Call(call *group.Call) bool {
 	case *op.Withdraw:
 		call.Reply(answer(w.withdraw(request)))
 	case *op.ListWalletTxs:
-		call.Reply(w.transactions(request))
+		call.Reply(answer(w.transactions(request)))
 	case *op.ListWithdrawals:
 		call.Reply(w.withdrawals(request))
 	case *op.GetRelay:

@@ -7,6 +7,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"harborlane.example/spliced/internal/app/api"
+	"harborlane.example/spliced/internal/op"
 )
 
 // listing is one page of a list.
@@ -15,7 +16,7 @@ type listing interface {
 	GetNextPageToken() string
 }
 
-// allPages follows a list to its end, and returns it as one page.
+// allPages follows a list to its end, and returns it as one page. It begins again if a reorg spoils the token.
 func allPages[R any, A listing](ctx context.Context, list func(context.Context, *R) (A, error), request *R, token *string) (A, error) {
 	all, err := list(ctx, request)
 	for err == nil && all.GetNextPageToken() != "" {
@@ -25,6 +26,9 @@ func allPages[R any, A listing](ctx context.Context, list func(context.Context, 
 		var next A
 		if next, err = list(ctx, request); err == nil {
 			proto.Merge(all, next)
+		} else if api.Describe(err).Code == string(op.Conflict) {
+			*token = ""
+			all, err = list(ctx, request)
 		}
 	}
 	return all, err

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/btcsuite/btcd/chainhash/v2"
+	"github.com/btcsuite/btcd/wire/v2"
 	"github.com/stretchr/testify/require"
 
 	"harborlane.example/spliced/internal/chain/chaintest"
@@ -104,4 +105,60 @@ func TestACloseThatIsSignedAgainBetweenTwoPagesIsListedOnce(t *testing.T) {
 		}
 	}
 	require.Equal(t, 1, listed)
+}
+
+// listWith lists a node's transactions one to a page, and has something happen after so many.
+func listWith(w *rig.World, n *rig.Node, before int, event func()) (ids []chainhash.Hash, refusal *op.Error) {
+	for request, more := (op.ListWalletTxs{Limit: 1}), true; more; {
+		if len(ids) == before {
+			event()
+		}
+		call := n.Call(new(request))
+		w.Run()
+		page, ok := call.Answer.(*op.Rows)
+		if !ok {
+			return nil, call.Answer.(*op.Error)
+		}
+		for _, r := range page.Rows {
+			ids, request.After = append(ids, codec.Stored[op.WalletTx](r.Value).TxID), r.Key
+		}
+		more = page.More
+	}
+	return ids, nil
+}
+
+func TestAReorgBetweenTwoPagesRepeatsAndOmitsNoTransaction(t *testing.T) {
+	t.Parallel()
+	for before := 1; before < 6; before++ {
+		for depth := 1; depth <= 6; depth++ {
+			for _, remined := range []bool{false, true} {
+				w := rig.New(t, 1)
+				n := w.Node("n", rig.Options{})
+				w.Fund([]*rig.Node{n}, rig.Coin)
+				var undone []*wire.MsgTx
+				left := 4
+				w.Mine(6)
+				for _, blocks := range []int{2, 1, 1, 0, 0} {
+					rig.Ask[op.Withdrawn](n, &op.Withdraw{Key: w.Key(), Script: chaintest.Anyone, Amount: 10_000})
+					if remined && left <= depth {
+						undone = append(undone, n.Broadcast[len(n.Broadcast)-1])
+					}
+					w.Mine(blocks)
+					left -= blocks
+				}
+				want, _ := listWith(w, n, 0, func() {})
+				require.Len(t, want, 6)
+				got, refusal := listWith(w, n, before, func() {
+					require.NoError(t, w.Chain.Reorg(w.Now(), depth, undone...))
+					w.Advance(time.Second)
+				})
+				if refusal != nil {
+					require.Equal(t, op.Conflict, refusal.Code)
+					require.Greater(t, before, 1, "no reorg reaches the first page")
+					got, _ = listWith(w, n, 0, func() {})
+				}
+				require.ElementsMatch(t, want, got, "%d blocks undone after page %d", depth, before)
+			}
+		}
+	}
 }

@@ -3,6 +3,7 @@ package feed
 import (
 	"bytes"
 	"encoding/binary"
+	"iter"
 	"slices"
 	"time"
 
@@ -101,6 +102,15 @@ func (f *Feed) Truncate(value any) {
 	})
 	for _, key := range keys {
 		f.env.Delete(key)
+	}
+}
+
+// Between yields the stored rows of a table from where first would stand to where last would, inclusive.
+func (f *Feed) Between(first, last any) iter.Seq[[]byte] {
+	table, _ := Place(first)
+	end := rowKey(last)
+	return func(yield func([]byte) bool) {
+		f.env.Scan(prefixOf(table), rowKey(first), func(key, value []byte) bool { return bytes.Compare(key, end) <= 0 && yield(value) })
 	}
 }
 
