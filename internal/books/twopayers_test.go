@@ -1,6 +1,7 @@
 package books_test
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -8,7 +9,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"harborlane.example/spliced/internal/groups/group/grouptest"
-	"harborlane.example/spliced/internal/lab/openbugs"
 	"harborlane.example/spliced/internal/lab/rig"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/lnwire"
@@ -55,7 +55,9 @@ func (a *arrival) interleave(first, second splitPayer, secondOvertakes bool) (st
 	}
 	a.Advance(3 * time.Minute)
 	for _, call := range calls {
-		statuses = append(statuses, rig.Answer[op.Payment](a.World, call).Status)
+		p := rig.Answer[op.Payment](a.World, call)
+		a.Must(p.Failure == nil || p.Failure.Code != op.PeerOffline, "no payer is told that the payee is offline", p.Failure)
+		statuses = append(statuses, p.Status)
 	}
 	return statuses
 }
@@ -91,11 +93,24 @@ func TestTheFirstOfTwoPayersInPartsPaysOverRoomThatCameSinceTheInvoice(t *testin
 	}
 }
 
-func TestOpenBugTwoPayersWhosePartsOverfillAnOrderBothFail(t *testing.T) {
-	a := newArrival(t, rig.Options{}, rig.Options{})
-	a.pay = a.invoice(a.phone.Node, 2_000_000_000)
+func TestTheFirstOfTwoPayersPaysThoughTheirPartsOverfillAnOrder(t *testing.T) {
+	t.Parallel()
 	inThree := splitPayer{1_300_000_000, 700_000_000, 700_000_000}
-	statuses := a.interleave(inThree, inThree, false)
-	require.Equal(t, op.PaymentFailed, statuses[1])
-	openbugs.Expect(t, "glazier-3", statuses[0] == op.PaymentSucceeded, "the first of two payers pays", statuses)
+	splits := []splitPayer{inThree, {300_000_000, 1_850_000_000}, {1_300_000_000, 800_000_000}, {1_850_000_000, 300_000_000}}
+	for name, phone := range map[string]rig.Options{"a splice": {}, "a channel": {Features: lnwire.Offered().Without(lnwire.SpliceOnArrival)}} {
+		for i, first := range splits {
+			for j, second := range splits {
+				for _, overtakes := range []bool{false, true} {
+					t.Run(fmt.Sprint(name, i, j, overtakes), func(t *testing.T) {
+						a := newArrival(t, rig.Options{}, phone)
+						a.pay = a.invoice(a.phone.Node, 2_000_000_000)
+						require.Equal(t, []op.PaymentStatus{op.PaymentSucceeded, op.PaymentFailed}, a.interleave(first, second, overtakes))
+						for _, c := range a.hub.Channels() {
+							require.Zero(t, c.Owed)
+						}
+					})
+				}
+			}
+		}
+	}
 }

@@ -9,6 +9,6 @@ A payee that is offered a mixture as a splice fails only the later payer's parts
 
 **Cost.** At a hub of 0.4.0 both payers still fail. It takes that answer for a refusal of the splice, and first tries a channel, which may stay unpaid.
 
-**What it missed.** [glazier-1](glazier-1-two-payers-both-fail-over-room-that-came-since.md) is fixed, and [glazier-3](glazier-3-two-payers-parts-overfill-an-order.md) is open.
+**What it missed.** [glazier-1](glazier-1-two-payers-both-fail-over-room-that-came-since.md) and [glazier-3](glazier-3-two-payers-parts-overfill-an-order.md), which are fixed.
 
 **Test.** `TestTheFirstOfTwoPayersInPartsPaysAnInvoiceThatBuysRoom`.

@@ -103,7 +103,11 @@ func (s *Seller) pursue(o *order, asks *int) {
 	}
 	// No payee would take an HTLC with fewer blocks left, and its channel would have been opened for nothing.
 	late := htlc.ErrAbsent(o.ID)
-	if s.shard.Conn(o.Peer) != nil && !o.woken && f != nil {
+	switch {
+	case s.shard.Conn(o.Peer) == nil:
+	case f == nil:
+		late = op.Errorf(op.Unavailable, "the payment's other parts did not come in time")
+	case !o.woken:
 		late = op.Errorf(op.Unavailable, "no channel could be opened in time")
 	}
 	s.refuseParts(o, late, func(p *orderPart) bool {
@@ -149,6 +153,7 @@ func (s *Seller) pursue(o *order, asks *int) {
 	case unpaid == nil && o.Opened:
 		s.refuseParts(o, htlc.ErrNoChannel, f.members())
 	case !s.rouse(o, f):
+	case unpaid != nil && s.regroup(o, f, o.Amount): // The payee would fail a part too many, and so leave its share of the fee unpaid.
 	case unpaid != nil:
 		if s.carrying(unpaid) {
 			o.hinder(now)
@@ -160,6 +165,8 @@ func (s *Seller) pursue(o *order, asks *int) {
 	case s.awaitsLock(o, f):
 	case s.awaitsRoom(o, f):
 		o.hinder(now)
+	case f.spare < 0:
+		s.unmix(o, f)
 	case *asks > 0 && s.shared.Sell != nil && !now.Before(o.retryAt):
 		*asks--
 		s.openFor(o, f)
@@ -269,10 +276,6 @@ func Tag(id ln.ShortID) (tag ln.Hash) {
 // openFor sizes the channel by the amount that its fee is for.
 func (s *Seller) openFor(o *order, f *firstPayment) {
 	size := f.amount.Sat() + f.spare
-	if f.spare < 0 {
-		s.refuseParts(o, htlc.ErrNoChannel, f.members())
-		return
-	}
 	if err := s.checkMarket(f.openingFee, size); err != nil {
 		s.shard.Shortfall(o.Peer, o.ID, f.amount, err.Message)
 		s.refuseParts(o, err, f.members())

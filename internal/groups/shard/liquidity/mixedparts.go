@@ -11,6 +11,63 @@ import (
 // A hub cannot see whose parts it has joined. If they are two payers', the payee keeps the first one's and fails the
 // others. This file lets the rest of that payer's parts follow.
 
+// maxChoices bounds the search of bringForward. That is every choice among a dozen parts.
+const maxChoices = 1 << 12
+
+// unmix takes a payment that is more than its fee buys room for, which may be two payers' parts.
+// If no choice of them fits, it waits for more, unless that would hold up another payment.
+func (s *Seller) unmix(o *order, f *firstPayment) {
+	o.woken = false // The peer is running.
+	if s.regroup(o, f, (f.amount.Sat()+f.spare+1).Msat()-1) {
+		return
+	}
+	member := f.members()
+	rest := order{Amount: o.Amount, Parts: slices.DeleteFunc(slices.Clone(o.Parts), func(p orderPart) bool { return member(&p) })}
+	if f.parts == 1 || len(o.Parts) >= maxOrderParts || rest.complete() != nil {
+		s.refuseParts(o, htlc.ErrNoChannel, f.members())
+	}
+}
+
+// regroup makes the order's payment of other parts of the same hash, which add up to no more than most, if there are such.
+func (s *Seller) regroup(o *order, f *firstPayment, most ln.Msat) bool {
+	var same, others []orderPart
+	for _, p := range o.Parts {
+		if p.Hash == f.hash {
+			same = append(same, p)
+		} else {
+			others = append(others, p)
+		}
+	}
+	if f.amount <= most || !bringForward(same, o.Amount, most) {
+		return false
+	}
+	o.Parts = append(same, others...)
+	s.saveOrder(o)
+	return true
+}
+
+// bringForward reorders parts, if it can, so that the first ones add up to between least and most. The oldest stays
+// first. The payee keeps that one's payer, and so fails none of that payer's parts whichever mixtures it is shown.
+func bringForward(parts []orderPart, least, most ln.Msat) bool {
+	choices := maxChoices
+	var extend func(chosen int, sum ln.Msat, from int) bool
+	extend = func(chosen int, sum ln.Msat, from int) bool {
+		if sum >= least {
+			return sum <= most
+		}
+		for i := from; i < len(parts) && choices > 0; i++ {
+			choices--
+			parts[chosen], parts[i] = parts[i], parts[chosen]
+			if extend(chosen+1, sum+parts[chosen].Amount, i+1) {
+				return true
+			}
+			parts[chosen], parts[i] = parts[i], parts[chosen]
+		}
+		return false
+	}
+	return extend(1, parts[0].Amount, 1)
+}
+
 // failParts fails those of a payment's parts for which the payee has given a reason.
 func (s *Seller) failParts(o *order, f *firstPayment, reasons [][]byte) {
 	var given [][]byte
