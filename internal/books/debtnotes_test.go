@@ -176,7 +176,7 @@ func TestOpenBugARestoredHubForgetsAPushWhoseNoteNeverReachedThePhone(t *testing
 }
 
 // A push changes no commitment, so the payee's channel agrees with the old records, and is never stale.
-func TestOpenBugAnOverriddenHubIgnoresTheNoteOfAPush(t *testing.T) {
+func TestAnOverriddenHubPaysTheNoteOfAPush(t *testing.T) {
 	a := newArrival(t, rig.Options{}, rig.Options{})
 	backup := a.hub.Backup()
 	a.collect()
@@ -187,7 +187,7 @@ func TestOpenBugAnOverriddenHubIgnoresTheNoteOfAPush(t *testing.T) {
 	show()
 	a.hub.Recover()
 	show()
-	openbugs.Expect(t, "push-1", a.delivered() == pushed, "a phone with a note gets its payment", a.status())
+	require.Equal(t, pushed, a.delivered())
 }
 
 // payerOfALostSplice has a lone hub lose its state while the payer is away and the push is in the mempool.
@@ -220,8 +220,6 @@ func TestThePayerOfASpliceInTheMempoolPaysAfterACrashOrADeclaredRestore(t *testi
 	require.Equal(t, op.PaymentSucceeded, payerOfALostSplice(t, (*rig.Node).RollBack))
 }
 
-func TestOpenBugAnUnnoticedRestoreRefundsThePayerOfASpliceInTheMempool(t *testing.T) {
-	status := payerOfALostSplice(t, (*rig.Node).RestoreCopy)
-	require.Contains(t, []op.PaymentStatus{op.PaymentSucceeded, op.PaymentFailed}, status)
-	openbugs.Expect(t, "chandler-4", status == op.PaymentSucceeded, "the hub collects the push that it has delivered", status)
+func TestThePayerOfASpliceInTheMempoolPaysAfterAnUnnoticedRestore(t *testing.T) {
+	require.Equal(t, op.PaymentSucceeded, payerOfALostSplice(t, (*rig.Node).RestoreCopy))
 }

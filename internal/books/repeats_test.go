@@ -30,21 +30,25 @@ func TestAPushThatTheBackupHasAsASpliceIsRepaidOnce(t *testing.T) {
 }
 
 func TestANoteGetsNothingIfItsRepaymentWasReadBeforeAnUpgradeWasFinal(t *testing.T) {
-	rig.InOwnProcess(t, func() {
-		a := newArrival(t, rig.Options{}, rig.Options{})
-		backup := a.hub.Backup()
-		a.collect()
-		show := a.keepShowing(func(*lnwire.DebtNote) {})
-		a.phone.Wire.Cut()
-		rig.Ask[op.Splice](a.hub, &op.CancelSplice{Channel: a.phone.Far.Alias})
-		a.windDown(8)
-		require.Equal(t, pushed, a.delivered())
-		format.Activate(7)
-		a.hub.RollBack(backup)
-		a.Advance(time.Second)
-		format.Activate(8)
-		a.hub.Recover()
-		show()
-		require.Equal(t, pushed, a.delivered())
-	})
+	rig.InOwnProcess(t, func() { rereadRepaymentInFormat7(t, func(hub *rig.Node, old rig.Disk) { hub.RollBack(old) }) })
+}
+
+func rereadRepaymentInFormat7(t *testing.T, goBack func(*rig.Node, rig.Disk)) {
+	a := newArrival(t, rig.Options{}, rig.Options{})
+	backup := a.hub.Backup()
+	a.collect()
+	show := a.keepShowing(func(*lnwire.DebtNote) {})
+	a.phone.Wire.Cut()
+	rig.Ask[op.Splice](a.hub, &op.CancelSplice{Channel: a.phone.Far.Alias})
+	a.windDown(8)
+	require.Equal(t, pushed, a.delivered())
+	format.Activate(7)
+	goBack(a.hub, backup)
+	a.Advance(time.Second)
+	format.Activate(8)
+	a.hub.Recover()
+	show()
+	a.hub.Recover() // A proof may have halted it since.
+	show()
+	require.Equal(t, pushed, a.delivered())
 }

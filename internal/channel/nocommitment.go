@@ -26,5 +26,6 @@ func (c *Channel) failWithoutCommitment() {
 // onlyPeerCanClose reports whether we have no commitment that we may publish, although our numbers may not show it.
 func (c *Channel) onlyPeerCanClose() bool {
 	kind := c.Progress().Kind
-	return kind == onchain.Lost || c.lacksCommitment() || kind == onchain.Unspent && c.Guard.RolledBack() && c.Guard.Withholds() && !c.Guard.Proved
+	wentBack := c.Guard.RolledBack() || len(c.Splicer.Forgotten) > 0
+	return kind == onchain.Lost || c.lacksCommitment() || kind == onchain.Unspent && wentBack && c.Guard.Withholds() && !c.Guard.Proved
 }

@@ -71,9 +71,11 @@ func (w *Wallet) prunePushes() {
 // RolledBack comes before a stale backup's wallet reads what its lost state has sent.
 func (w *Wallet) RolledBack() { w.beginNotes(1) }
 
-// beginNotes records from where a restored wallet knows of every lost funding. One that read them before format 8 could store none.
+// beginNotes records from where the wallet knows of every lost funding. One that read them before format 8 could store none.
 func (w *Wallet) beginNotes(from int32) {
-	if w.state.NotedFrom == 0 && w.History.Rollbacks > 0 && format.Active() >= 8 {
+	if format.Active() < 8 {
+		w.state.NotedFrom = 0
+	} else if w.state.NotedFrom == 0 && (!w.FromSeed || w.History.Rollbacks > 0) {
 		w.state.NotedFrom = from
 		w.saveState()
 	}

@@ -95,7 +95,7 @@ type state struct {
 	Refiling []filing `cbor:"32,keyasint,omitzero"`
 	// CloseCosts has the day's peak, and the lower ones that will follow it.
 	CloseCosts []closeCost `cbor:"34,keyasint,omitzero"`
-	// NotedFrom, on a restored wallet, is the height from which keyspace.Pushes has every funding.
+	// NotedFrom, if set, is the height from which keyspace.Pushes has every funding.
 	NotedFrom int32 `cbor:"41,keyasint,omitzero"`
 }
 

@@ -35,7 +35,20 @@ Since [receipt-1](receipt-1-holes-in-the-receipts.md), such a close gets a stand
 A phone that went offline before the result has no note: `TestOpenBugARestoredHubForgetsAPushWhoseNoteNeverReachedThePhone`. No fix is possible. The phone and the backup then hold the same bytes as after an offer that was dropped,
 so a hub that paid in the one case would pay in the other, and a stranger can collect dropped offers for nothing. To wait for the phone's acknowledgement before settling with the payer only moves the doubt to that message.
 
-## Open: an override, or a restore that goes unnoticed
+## An override, or a restore that goes unnoticed
 
-The hub takes a note only on a stale channel. A push changes no commitment, so after those faults the payee's channel agrees and stays open, also after `recover`. The invoice stays `arriving`, with no alarm.
-The model that read the changed tests found this, from a failed run of another's checker. One cure was [undone](chandler-1-a-note-is-paid-and-its-payer-refunded.md). `TestOpenBugAnOverriddenHubIgnoresTheNoteOfAPush` shows it.
+**Found by** the model that read the changed tests, from a failed run of another's checker. The hub took a note only on a stale channel. A push changes no commitment, so after those faults the payee's channel agreed and stayed open, and the invoice stayed `arriving`.
+The first cure was [undone](chandler-1-a-note-is-paid-and-its-payer-refunded.md).
+
+**Fix** (`channel/debtnote.go`). Only a later state can have sealed a note that is past the channel's last push, so it is a proof like any other, and halts the hub. The hub fails that channel, asks the phone to publish,
+and uses the preimage to collect from the payer. The three proofs above then decide whether it pays. A payee's unsealed receipt now also counts once its channel has proved the disk old.
+
+| Option | Why not |
+| --- | --- |
+| Mark the channel as proved stale | The note does not show that our commitment is revoked. A phone could hold its note back, take a forward, and then leave the hub unable to time that out. So the commitment is only withheld, as after a lost splice in the mempool |
+| Trust the seal on any channel with that id | A peer chooses a new channel's temporary id, so a note that was paid long ago would halt a sound hub. The channel must be ours or funded |
+
+**Tests.** `TestANoteIsPaidOnceAndCollectedThoughItsChannelAgrees` has four kinds of loss, with and without the payer's HTLC in the backup, and four things that the lost state did next.
+`TestAPaidNoteNeitherHaltsASoundHubNorClosesItsChannel` and `TestAPaidNoteProvesNothingOnAnUnfundedChannelThatTakesItsID` have the dishonest phone.
+
+**Cost.** A force-close, and a halt until `spliced recover`. No stored or sent form changes.

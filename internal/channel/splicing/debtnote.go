@@ -11,13 +11,12 @@ import (
 	"harborlane.example/spliced/internal/format"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/lnwire"
-	"harborlane.example/spliced/internal/recovery"
 )
 
 // A hub that is restored has forgotten the pushes that it came to owe after its backup. So it gives each payee a sealed note,
 // which the payee shows on every connection until it is paid. A close of the note's funding proves that no splice has paid it.
 
-// forgottenPush is the debt of a note that a stale channel has been shown.
+// forgottenPush is the debt of a note that the channel has been shown.
 type forgottenPush struct {
 	Hash ln.Hash         `cbor:"1,keyasint"`
 	Note lnwire.DebtNote `cbor:"2,keyasint"`
@@ -46,14 +45,15 @@ func (sp *Splicer) seal(hash ln.Hash, n *lnwire.DebtNote) [32]byte {
 	return sp.node.Ring.Secret("arrival/debt", id[:], hash[:], n.Funding.Hash[:], numbers)
 }
 
-// HasForgotten reports whether a note is this channel's, and for a push of which its stale state has never known.
+// HasForgotten reports whether a note is this channel's, and for a push of which its state has never known.
+// A push changes no commitment, so the note may be the only sign that the channel has gone back.
 func (sp *Splicer) HasForgotten(hash ln.Hash, n *lnwire.DebtNote) bool {
 	// A stand-in's commitment may be the peer's forgery, on another output of the same transaction.
 	if at := sp.host.Funding().OutPoint; at.Hash == n.Funding.Hash && at != n.Funding {
 		return false
 	}
 	seal := sp.seal(hash, n)
-	return format.Active() >= 8 && hmac.Equal(seal[:], n.Seal[:]) && sp.host.Condition().Freshness == recovery.Stale && n.Request > sp.LastPush &&
+	return format.Active() >= 8 && hmac.Equal(seal[:], n.Seal[:]) && n.Request > sp.LastPush &&
 		!slices.ContainsFunc(sp.Forgotten, func(f *forgottenPush) bool { return f.Note.Request == n.Request })
 }
 

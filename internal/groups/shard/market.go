@@ -12,6 +12,7 @@ import (
 	"harborlane.example/spliced/internal/lnwire"
 	"harborlane.example/spliced/internal/onchain"
 	"harborlane.example/spliced/internal/op"
+	"harborlane.example/spliced/internal/recovery"
 	"harborlane.example/spliced/internal/risk"
 )
 
@@ -99,9 +100,20 @@ func (m *market) Reserve(id ln.NodeID, amount ln.Msat) (free func()) {
 	return nil
 }
 
+// TakeDebtNote implements liquidity.Shard.
+func (m *market) TakeDebtNote(alias ln.ShortID, shown *lnwire.ArrivalAnswer) {
+	e := m.table.Use(alias)
+	if e.Guard.Freshness() != recovery.Stale {
+		m.receipts.lost.giveProof(e)
+	}
+	channel.TakeDebtNote(e.Channel, e.remote.conn, shown.Hash, shown.Note)
+}
+
 // CollectPush implements liquidity.Shard.
 func (m *market) CollectPush(payee ln.NodeID, receipt *lnwire.ArrivalAnswer) {
-	stale := slices.ContainsFunc(m.ChannelsOf(payee), func(c *channel.Channel) bool { return c.Guard.RolledBack() })
+	stale := slices.ContainsFunc(m.ChannelsOf(payee), func(c *channel.Channel) bool {
+		return c.Guard.RolledBack() || channel.ProvesDiskOld(c) || len(c.Splicer.Forgotten) > 0
+	})
 	if stale && format.Active() >= 8 || len(m.receipts.channels(payee)) > 0 {
 		m.receipts.hearOfPush(payee, receipt)
 	}

@@ -18,9 +18,12 @@ import (
 
 // testify takes a channel that has turned out to have had a later state.
 func (s *lostChannels) testify(e *entry) {
-	if format.Active() < 8 || !channel.ProvesDiskOld(e.Channel) {
-		return
+	if format.Active() >= 8 && channel.ProvesDiskOld(e.Channel) {
+		s.giveProof(e)
 	}
+}
+
+func (s *lostChannels) giveProof(e *entry) {
 	if proof, first := e.Guard.Testify(s.trust.Trust); first {
 		s.table.Touch(e)
 		s.prove((*letters.ProvedStale)(&proof))

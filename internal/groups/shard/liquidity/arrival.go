@@ -186,10 +186,10 @@ func (s *Seller) receiveAnswer(from ln.NodeID, m *lnwire.ArrivalAnswer) {
 func (s *Seller) readNote(from ln.NodeID, m *lnwire.ArrivalAnswer) {
 	paid := m.Note.IsReceipt()
 	for _, e := range s.shard.ChannelsOf(from) {
-		if e.Splicer.HasForgotten(m.Hash, m.Note) {
+		if channel.HasForgottenPush(e, m.Hash, m.Note) {
 			s.log.Warn("a peer shows a debt that the backup lacks; it is paid if the channel closes on that funding",
 				"channel", e.Alias, "hash", m.Hash, "owed_sat", m.Note.Amount, "funding", m.Note.Funding)
-			s.shard.Use(e.Alias).Splicer.Remember(m.Hash, m.Note)
+			s.shard.TakeDebtNote(e.Alias, m)
 			paid = true
 		}
 	}

@@ -40,6 +40,8 @@ type Shard interface {
 	Use(alias ln.ShortID) *channel.Channel
 	// Owes reports whether we have collected a payment for a peer, and have yet to deliver it.
 	Owes(peer ln.NodeID, hash ln.Hash) bool
+	// TakeDebtNote takes a note for which channel.HasForgottenPush holds. That proves the disk old.
+	TakeDebtNote(ln.ShortID, *lnwire.ArrivalAnswer)
 	// CollectPush has a restored hub seek the payer of a push. Any other ignores it.
 	CollectPush(payee ln.NodeID, receipt *lnwire.ArrivalAnswer)
 	// CountPaidOut adds a settled offer to a channel's activity.

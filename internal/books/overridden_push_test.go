@@ -1,0 +1,130 @@
+package books_test
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"harborlane.example/spliced/internal/lab/rig"
+	"harborlane.example/spliced/internal/lnwire"
+	"harborlane.example/spliced/internal/op"
+)
+
+// collectBehindThePayersBack is collect with a payer that is away. It returns a backup that has that payer's HTLC.
+func (a *arrival) collectBehindThePayersBack() rig.Disk {
+	a.phone.Far.Out.HoldAt(lnwire.TypeRollCall)
+	a.phone.Out.HoldAt(lnwire.TypeArrivalAnswer)
+	a.send()
+	a.payer.Wire.Cut()
+	backup := a.hub.Backup()
+	a.phone.Out.Release()
+	a.Advance(time.Second)
+	return backup
+}
+
+func TestANoteIsPaidOnceAndCollectedThoughItsChannelAgrees(t *testing.T) {
+	losses := map[string]func(*arrival, rig.Disk){
+		"an override":          func(a *arrival, old rig.Disk) { a.hub.Override(old) },
+		"one shard's override": func(a *arrival, old rig.Disk) { a.hub.OverrideOne(a.phone.Far.Shard(), old) },
+		"a host's snapshot":    func(a *arrival, old rig.Disk) { a.hub.Restore(old) },
+		"a copy":               func(a *arrival, old rig.Disk) { a.hub.RestoreCopy(old) },
+	}
+	sequels := map[string]func(*arrival){
+		"nothing": func(*arrival) {},
+		"a splice that the phone has signed": func(a *arrival) {
+			a.phone.Out.HoldAt(lnwire.TypeTxSignatures)
+			a.phone.Far.Out.Release()
+			a.Advance(500 * time.Millisecond)
+			require.NotEmpty(a.T, a.phone.Channels()[0].Candidates)
+			require.Empty(a.T, a.Chain.Mempool())
+		},
+		"a locked splice": func(a *arrival) {
+			a.phone.Far.Out.Release()
+			a.Advance(3 * time.Second)
+			a.Mine(4)
+			require.Equal(a.T, op.InvoicePaid, a.status())
+		},
+		"a repayment": func(a *arrival) {
+			a.phone.Wire.Cut()
+			rig.Ask[op.Splice](a.hub, &op.CancelSplice{Channel: a.phone.Far.Alias})
+			a.windDown(5)
+			a.Heal()
+			a.Advance(2 * time.Minute)
+		},
+	}
+	for loss, goBack := range losses {
+		for sequel, goOn := range sequels {
+			for _, lost := range []string{"the payment", "the answer"} {
+				t.Run(loss+" loses "+lost+" and "+sequel, func(t *testing.T) {
+					a := newArrival(t, rig.Options{Alone: !strings.HasSuffix(loss, "override")}, rig.Options{})
+					backup := a.hub.Backup()
+					if lost == "the answer" {
+						backup = a.collectBehindThePayersBack()
+					} else {
+						a.collect()
+					}
+					show := a.keepShowing(func(*lnwire.DebtNote) {})
+					goOn(a)
+					goBack(a, backup)
+					a.phone.Crash()
+					for range 12 {
+						a.Heal()
+						a.Advance(time.Minute)
+						a.hub.Recover()
+						a.Mine(1)
+					}
+					for range 3 {
+						require.Equal(t, op.InvoicePaid, a.status())
+						require.Equal(t, pushed, a.delivered())
+						require.Equal(t, op.PaymentSucceeded, a.payment().Status)
+						if loss != "one shard's override" { // which leaves a row of the kind unknown
+							a.export(a.hub)
+						}
+						a.hub.Crash()
+						a.hub.Recover()
+						show()
+					}
+				})
+			}
+		}
+	}
+}
+
+func TestAnOverriddenHubPaysNoNoteWhoseRepaymentItReadBeforeAnUpgradeWasFinal(t *testing.T) {
+	rig.InOwnProcess(t, func() { rereadRepaymentInFormat7(t, func(hub *rig.Node, old rig.Disk) { hub.Override(old) }) })
+}
+
+func TestAPaidNoteNeitherHaltsASoundHubNorClosesItsChannel(t *testing.T) {
+	a := newArrival(t, rig.Options{Alone: true}, rig.Options{})
+	a.collect()
+	show := a.keepShowing(func(*lnwire.DebtNote) {})
+	for range 2 {
+		show()
+		a.hub.Crash()
+	}
+	show()
+	require.False(t, rig.Ask[op.Recovery](a.hub, &op.GetRecovery{}).Halted)
+	require.Equal(t, op.ChannelOpen, a.phone.Far.View().Status)
+}
+
+func TestAPaidNoteProvesNothingOnAnUnfundedChannelThatTakesItsID(t *testing.T) {
+	a := newArrival(t, rig.Options{}, rig.Options{})
+	a.collect()
+	id, result := rig.Last[*lnwire.ArrivalOffer](a.phone.Far.Out).Via, rig.Last[*lnwire.ArrivalResult](a.phone.Far.Out)
+	a.windDown(4)
+	a.phone.Call(&op.Close{Channel: a.phone.Alias})
+	a.Advance(time.Minute)
+	a.Mine(2400)
+	a.Fund([]*rig.Node{a.phone.Node}, rig.Coin)
+
+	a.phone.Far.Out.Hold()
+	rig.Edit(a.phone.Out, func(m *lnwire.OpenChannel) { m.ID = id })
+	a.phone.Call(&op.Open{Key: "again", Channels: []op.NewChannel{{Peer: a.hub.ID, Capacity: 200_000}}})
+	a.Advance(time.Second)
+	require.Equal(t, id, rig.Last[*lnwire.AcceptChannel](a.phone.Far.Out).ID)
+	a.phone.Out.Inject(&lnwire.ArrivalAnswer{ArrivalID: result.ArrivalID, Note: result.Note})
+	a.Advance(time.Second)
+	require.False(t, rig.Ask[op.Recovery](a.hub, &op.GetRecovery{}).Halted)
+}
