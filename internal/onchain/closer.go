@@ -89,7 +89,7 @@ type Closer struct {
 	triedForwards int
 	// peerForgets stands in for state.PeerForgets before format 8.
 	peerForgets bool
-	// recalledPoints are set by RecallPoints, on each connection.
+	// recalledPoints are set by RecallPoints.
 	recalledPoints [2]curve.Point
 	// late is by index in the snapshot. The peer or the mempool shows them again after a restart.
 	late map[int]*lateWord
@@ -121,6 +121,7 @@ func New(cfg Config, snapshot *Snapshot, saved []byte) *Closer {
 	c.toRemote = bolt3.RemoteScript(payment)
 	if saved != nil {
 		c.state = *codec.Stored[state](saved)
+		c.recalledPoints = c.state.RecalledPoints
 		c.Extend()
 		c.reopenUndecided()
 		return c

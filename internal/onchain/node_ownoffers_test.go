@@ -70,3 +70,8 @@ func TestARestoredNodeTakesBackItsCancelledPaymentThoughThePeerLeavesBeforeItsCl
 	t.Parallel()
 	require.True(t, takesBackWithoutItsKeeper(t, false))
 }
+
+func TestARestartBeforeACloseIsMinedKeepsTheBackupThatThePeerReturned(t *testing.T) {
+	t.Parallel()
+	require.True(t, takesBackWithoutItsKeeper(t, true))
+}

@@ -112,8 +112,3 @@ func TestOpenBugARestoredNodeLeavesItsOwnCancelledPaymentIfThePeerGivesNoTerms(t
 	w.requireHubsRows(0, stake)
 	openbugs.Expect(t, "stale-1", whole, "the node takes back its payment")
 }
-
-func TestOpenBugARestartBeforeACloseIsMinedForgetsTheBackupThatThePeerReturned(t *testing.T) {
-	t.Parallel()
-	openbugs.Expect(t, "chandler-3", takesBackWithoutItsKeeper(t, true), "the node takes back its payment")
-}

@@ -80,6 +80,8 @@ type state struct {
 	NewerPoint curve.Point `cbor:"24,keyasint,omitzero"`
 	// NewerMute is set only by format 6. It says that the peer that named the point could not tell us what it had settled.
 	NewerMute bool `cbor:"25,keyasint,omitzero"`
+	// RecalledPoints are the Closer's, from format 8 on.
+	RecalledPoints [2]curve.Point `cbor:"44,keyasint,omitzero"`
 	// PaidOut has the peer's claims of offered HTLCs in such a commitment. The first ToldPaidOut have been dealt with.
 	PaidOut     []PaidOut `cbor:"26,keyasint,omitempty"`
 	ToldPaidOut int       `cbor:"27,keyasint,omitzero"`

@@ -9,6 +9,7 @@ import (
 	"harborlane.example/spliced/internal/bolt3"
 	"harborlane.example/spliced/internal/chain"
 	"harborlane.example/spliced/internal/curve"
+	"harborlane.example/spliced/internal/format"
 	"harborlane.example/spliced/internal/ln"
 )
 
@@ -62,6 +63,9 @@ func (c *Closer) NameNewer(point curve.Point) {
 func (c *Closer) RecallPoints(points [2]curve.Point) {
 	if points != c.recalledPoints {
 		c.recalledPoints, c.tried = points, false
+	}
+	if format.Active() >= 8 {
+		c.state.RecalledPoints = points
 	}
 }
 
