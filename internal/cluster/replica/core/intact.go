@@ -1,6 +1,10 @@
 package core
 
-import "harborlane.example/spliced/internal/groups/group"
+import (
+	"time"
+
+	"harborlane.example/spliced/internal/groups/group"
+)
 
 // A process leaves word on its host of how far its log had got. If the next finds all that on the disk, it is of the same
 // lineage, and has forgotten nothing, unless a process of another lineage has joined in between, on some other host or disk.
@@ -19,6 +23,10 @@ type LastWord interface {
 	Intact(group.Index) bool
 	// Note says whether the lineage has met the restart rule in the membership that it has, and its log shows all that it has stored since.
 	Note(g group.Index, intact bool)
+	// NoteTouch says that no override had passed this replica over at a time, which is just now. The zero time takes that back.
+	NoteTouch(group.Index, time.Time)
+	// OutOfTouch returns how long ago this lineage last noted that, or the longest duration if it has not.
+	OutOfTouch(g group.Index, now time.Time) time.Duration
 }
 
 // SetLastWord must come before any group is added.

@@ -101,6 +101,7 @@ func (m *machine) start() {
 		l.log.Watch(func(end wal.Position) { l.mark.Advance(end) })
 	}
 	if word != nil {
+		word.Uptime = func() time.Duration { return time.Duration(m.now.UnixNano()) }
 		require.NoError(m.t, word.Begin(l.log, m.rand.Uint64()|1, func(err error) { m.t.Fatal(err) }))
 		l.core.SetLastWord(word)
 	}

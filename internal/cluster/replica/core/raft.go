@@ -167,6 +167,7 @@ func (s *raftGroup) tick() {
 	s.confess()
 	if s.state != outside {
 		s.seekProof()
+		s.bequeathTouch()
 		s.ripenWaiver()
 	}
 	switch {

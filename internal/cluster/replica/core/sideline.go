@@ -86,6 +86,7 @@ func (s *raftGroup) useWaiver(from int) {
 	for _, sidelined := range []int{s.membership.Sidelined(), s.proposed.Sidelined()} {
 		if sidelined == from || sidelined == s.core.Self {
 			s.waiver = waiverUsed
+			s.bequeathTouch()
 		}
 	}
 }

@@ -7,8 +7,11 @@ import (
 
 // The restart rule does without one member on the word of another: see sideline.go and intact.go. Both arguments need the two
 // others to have done nothing without the one that speaks, and an override lets them. It passes over only a machine
-// that has been silent for SidelineAfter. So a replica vouches for nobody once it has restarted, or has heard no member
-// for nearly that long, until a member that is in Raft has answered a new question.
+// that has been silent for SidelineAfter. So a replica vouches for nobody once it has heard no member for nearly
+// that long, until a member that is in Raft has answered a new question.
+//
+// A restart counts as such a time, unless the last word shows that it was shorter and that nothing was forgotten. The replica
+// then knows all that it would after a freeze of the same length.
 
 // aloneAfter leaves some slack for packets that were on their way.
 const aloneAfter = SidelineAfter - 2*time.Second
@@ -19,6 +22,8 @@ type touch struct {
 	heard time.Time
 	// kept says that no override can have.
 	kept bool
+	// noted is the time that the last word has.
+	noted time.Time
 }
 
 // noteTouch takes any packet.
@@ -42,9 +47,28 @@ func (s *raftGroup) checkTouch() {
 	}
 }
 
-// vouched reports whether a voter other than the sidelined one is in Raft, and cannot have been passed over.
+// bequeathTouch runs at each tick in Raft, and before a waiver is first used. Only beside a sideline has the next process any use for it.
+func (s *raftGroup) bequeathTouch() {
+	var heard time.Time
+	if s.inTouch.kept && s.membership.Sidelined() != Nobody && !s.doubtsSideline() {
+		heard = s.inTouch.heard
+	}
+	if w := s.core.lastWord; w != nil && (!heard.Equal(s.inTouch.noted) || s.waiver == waiverUsed) {
+		w.NoteTouch(s.id.Index, heard)
+		s.inTouch.noted = heard
+	}
+}
+
+// inheritsTouch reports whether this replica is intact, and was in touch too lately to have been passed over since.
+func (s *raftGroup) inheritsTouch() bool {
+	w := s.core.lastWord
+	return w != nil && w.Intact(s.id.Index) && w.OutOfTouch(s.id.Index, s.core.now) < aloneAfter &&
+		s.membership.Sidelined() != Nobody && !slices.Contains(s.doubtful(), s.core.Self)
+}
+
+// vouched reports whether a voter other than the sidelined one has all that it ever flushed, and cannot have been passed over.
 func (s *raftGroup) vouched() bool {
-	return slices.ContainsFunc(s.membership.Voters.List(), func(machine int) bool {
+	return s.inheritsTouch() || slices.ContainsFunc(s.membership.Voters.List(), func(machine int) bool {
 		r := s.polling.reports[machine]
 		return r != nil && machine != s.membership.Sidelined() && r.Joined && r.Vouches
 	})

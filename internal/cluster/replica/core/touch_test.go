@@ -185,3 +185,95 @@ func TestTwoEmptyDisksWaitBesideAMachineThatAnOverridePassedOver(t *testing.T) {
 	w.machines[1].start()
 	require.False(t, w.reads(1, time.Minute))
 }
+
+// besideADeadMachine has machine 2 dead and sidelined, and hosts that keep marks and last words. Each backup is from before the last record.
+func besideADeadMachine(t *testing.T, seed uint64) *world {
+	w := running(t, seed, 1)
+	for _, m := range w.machines {
+		m.memory = vfs.NewMem()
+	}
+	withMarks(t, w)
+	w.put(0)
+	w.machines[2].crash()
+	w.sideline(2)
+	for _, m := range w.machines[:2] {
+		m.backup = m.copyDisk()
+	}
+	w.put(0)
+	w.run(time.Second, nil)
+	return w
+}
+
+func TestASurvivorThatRestartsQuicklyStillVouches(t *testing.T) {
+	for name, spoil := range map[string]func(*machine){
+		"empty": (*machine).restartEmpty,
+		"old":   func(m *machine) { m.restartOn(m.backup) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			for seed := range uint64(4) {
+				w := besideADeadMachine(t, seed)
+				for _, lost := range []uint64{seed % 2, 1 - seed%2} {
+					w.machines[0].crash()
+					w.machines[1].crash()
+					w.run(6*time.Second, nil)
+					spoil(w.machines[lost])
+					w.machines[1-lost].start()
+					require.True(t, w.reads(int(lost), 3*time.Second), "seed %d", seed)
+					w.put(0)
+					w.run(time.Second, nil)
+				}
+				require.Zero(t, w.groups[0].overrides)
+			}
+		})
+	}
+}
+
+func TestALastWordOutlivesNoOverride(t *testing.T) {
+	for name, meanwhile := range map[string]func(*machine){
+		"down":                func(*machine) {},
+		"restarting, unheard": func(m *machine) { m.crash(); m.start() },
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := besideADeadMachine(t, 1)
+			passedOver := w.machines[1]
+			passedOver.crash()
+			w.isolate(1)
+			w.machines[2].start()
+			for range 12 {
+				w.run(time.Second, nil)
+				meanwhile(passedOver)
+			}
+			require.True(t, w.machines[0].life.core.Override(w.groups[0].id))
+			require.True(t, w.machines[2].life.core.Override(w.groups[0].id))
+			require.True(t, w.reads(0, 5*time.Second))
+			w.put(0)
+
+			w.machines[2].crash()
+			w.machines[0].restartEmpty()
+			passedOver.crash()
+			clear(w.cut)
+			passedOver.start()
+			require.False(t, w.reads(0, time.Minute))
+			w.machines[2].start()
+			require.True(t, w.reads(0, 10*time.Second))
+		})
+	}
+}
+
+func TestAQuickRestartVouchesOnlyOnItsOwnDiskAndHost(t *testing.T) {
+	for name, change := range map[string]func(*machine){
+		"an old disk":        func(m *machine) { m.disk = m.backup },
+		"that, with no mark": func(m *machine) { m.disk, m.state = m.backup, nil },
+		"a copied disk":      func(m *machine) { m.copied = true },
+		"a reboot":           func(m *machine) { m.memory = vfs.NewMem() },
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := besideADeadMachine(t, 1)
+			w.machines[1].crash()
+			w.machines[0].restartEmpty()
+			change(w.machines[1])
+			w.machines[1].start()
+			require.False(t, w.reads(1, time.Minute))
+		})
+	}
+}

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"io"
 	"io/fs"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -15,7 +16,7 @@ import (
 	"harborlane.example/spliced/internal/groups/group"
 )
 
-// The file is one page, so that no write can lack room:
+// The file is written whole at first, so that no later write can lack room. Its first page is:
 //
 //	lineage u64, segment u64, offset u64, and for each group a byte that says whether it is intact
 const (
@@ -38,6 +39,8 @@ type Word struct {
 	WentBack bool
 	// Short says that it is that very log, without some of what the process had flushed.
 	Short bool
+	// Uptime is a clock that all the host's processes share, and that nobody can set. A simulation has its own.
+	Uptime func() time.Duration
 
 	files vfs.FS
 	path  string
@@ -47,6 +50,8 @@ type Word struct {
 	heir bool
 	// intact has the page's byte for each group. Only that group's Core uses it.
 	intact [size - groupsAt]byte
+	// touches has the rest of the file, and is shared out in the same way.
+	touches [touchesSize]byte
 
 	file vfs.File
 	fail func(error)
@@ -55,13 +60,13 @@ type Word struct {
 // Read takes what the last process left at path, if anything. end is the log's, which must not have begun a new segment:
 // that would pass for progress at the next start, if this one were to die.
 func Read(memory vfs.FS, path string, dir *store.Directory, end wal.Position) (*Word, error) {
-	w := &Word{files: memory, path: path, dir: dir}
-	var page [size]byte
-	if !w.read(page[:]) {
+	w := &Word{Uptime: uptime, files: memory, path: path, dir: dir}
+	page := make([]byte, size+touchesSize)
+	if !w.read(page) {
 		return w, Forgo(dir)
 	}
 	reached := wal.Position{Segment: le.Uint64(page[reachedAt:]), Offset: int64(le.Uint64(page[reachedAt+8:]))}
-	same := dir.Load(lifeFile, &w.id) == nil && w.id.Lineage != 0 && w.id.Lineage == le.Uint64(page[:])
+	same := dir.Load(lifeFile, &w.id) == nil && w.id.Lineage != 0 && w.id.Lineage == le.Uint64(page)
 	w.Short = same && end.Before(reached)
 	w.heir = same && !w.Short
 	w.WentBack = !w.heir && end != wal.Position{}
@@ -69,6 +74,7 @@ func Read(memory vfs.FS, path string, dir *store.Directory, end wal.Position) (*
 		return w, w.void()
 	}
 	copy(w.intact[:], page[groupsAt:])
+	copy(w.touches[:], page[size:])
 	return w, nil
 }
 
@@ -98,18 +104,22 @@ func (w *Word) read(page []byte) (found bool) {
 		return false
 	}
 	defer f.Close()
-	_, err = io.ReadFull(f, page)
-	return err == nil
+	n, _ := io.ReadFull(f, page)
+	return n >= size
 }
 
 // Disinherit has Begin start a lineage, though the disk is as the last process left it.
-func (w *Word) Disinherit() { w.heir, w.intact = false, [size - groupsAt]byte{} }
+func (w *Word) Disinherit() {
+	w.heir = false
+	clear(w.intact[:])
+	clear(w.touches[:])
+}
 
 // Begin carries that word on if the disk is as it says. Otherwise it begins a lineage with a new name, which
 // is a random number other than zero. fail must stop the machine.
 func (w *Word) Begin(log *wal.Log, name uint64, fail func(error)) (err error) {
 	if w.heir {
-		w.file, err = w.files.OpenReadWrite(w.path, vfs.WriteCategoryUnspecified)
+		err = w.inherit()
 	} else {
 		err = w.found(name)
 	}
@@ -118,6 +128,17 @@ func (w *Word) Begin(log *wal.Log, name uint64, fail func(error)) (err error) {
 		log.Watch(func(p wal.Position) { w.write(appendPosition(nil, p), reachedAt) })
 	}
 	return err
+}
+
+// inherit makes room for the touches, which a file of 0.4.0 lacks.
+func (w *Word) inherit() (err error) {
+	if w.file, err = w.files.OpenReadWrite(w.path, vfs.WriteCategoryUnspecified); err != nil {
+		return err
+	}
+	if _, err := w.file.WriteAt(w.touches[:], size); err != nil { // A word that is not kept up would vouch for an old disk.
+		return errors.Join(err, w.Close(), w.files.Remove(w.path))
+	}
+	return nil
 }
 
 // found writes to the disk first, so that a crash leaves no page that the disk seems to have gone back from.
@@ -129,7 +150,7 @@ func (w *Word) found(lineage uint64) (err error) {
 	if w.file, err = w.files.Create(w.path, vfs.WriteCategoryUnspecified); err != nil {
 		return err
 	}
-	page := make([]byte, size)
+	page := make([]byte, size+touchesSize)
 	le.PutUint64(page, lineage)
 	if _, err := w.file.Write(page); err != nil {
 		return errors.Join(err, w.Close())

@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"syscall"
+	"time"
 	"unsafe"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -43,4 +44,11 @@ func writeInMemory(f vfs.File, b []byte, at int) error {
 	}
 	_, err := f.WriteAt(b, int64(at))
 	return err
+}
+
+// uptime counts a time in which the host was suspended.
+func uptime() time.Duration {
+	var t unix.Timespec
+	_ = unix.ClockGettime(unix.CLOCK_BOOTTIME, &t) // Every kernel that Go runs on has this clock.
+	return time.Duration(t.Nano())
 }

@@ -4,6 +4,7 @@ package lastword
 
 import (
 	"errors"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
@@ -15,3 +16,5 @@ func writeInMemory(f vfs.File, b []byte, at int) error {
 	_, err := f.WriteAt(b, int64(at))
 	return err
 }
+
+func uptime() time.Duration { return 0 }
