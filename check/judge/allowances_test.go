@@ -159,3 +159,42 @@ func TestADroppedDraftNeedsAMemberThatLeftAndSpent(t *testing.T) {
 		assert.False(t, l.excused(), name)
 	}
 }
+
+func TestOnlyAReplacementThatLacksTheChannelEndsItsPendingAmount(t *testing.T) {
+	type scene struct {
+		node          string
+		viewedAt      float64
+		replacements  []float64 // when each was released
+		member        string    // the one of them that has the channel
+		pending       int64
+		confirmations int32
+		broken        bool
+	}
+	for name, s := range map[string]scene{
+		"left out":                    {node: record.Hub, viewedAt: 21, replacements: []float64{20}},
+		"just taken back":             {node: record.Hub, viewedAt: 31, replacements: []float64{20, 30}, member: "third"},
+		"taken back before a calm":    {node: record.Hub, viewedAt: 51, replacements: []float64{20, 30}, member: "third", broken: true},
+		"never replaced":              {node: record.Hub, viewedAt: 21, broken: true},
+		"not yet replaced":            {node: record.Hub, viewedAt: 19, replacements: []float64{20}, broken: true},
+		"replaced with the channel":   {node: record.Hub, viewedAt: 21, replacements: []float64{20}, member: "second", broken: true},
+		"mined all the same":          {node: record.Hub, viewedAt: 31, replacements: []float64{20}, confirmations: 1, broken: true},
+		"an amount of no candidate's": {node: record.Hub, viewedAt: 21, replacements: []float64{20}, pending: 1, broken: true},
+		"at the member":               {node: phone, viewedAt: 21, replacements: []float64{20}, broken: true},
+	} {
+		settlement := &pb.Settlement{SettlementId: 1}
+		for i, released := range append([]float64{10}, s.replacements...) {
+			settlement.Transactions = append(settlement.Transactions, &pb.SettlementTransaction{Txid: []string{"first", "second", "third"}[i], ReleasedAt: at(released)})
+		}
+		ch := hubsEnd("funding:0", &pb.Candidate{FundingOutpoint: "first:0", SettlementId: 1, Signed: true, LocalChangeSat: 500, Confirmations: s.confirmations})
+		if ch.PendingSat = s.pending; s.member != "" {
+			ch.Candidates = append(ch.Candidates, &pb.Candidate{FundingOutpoint: s.member + ":0", SettlementId: 1, Signed: true, LocalChangeSat: 500})
+		}
+		txs := []record.Tx{{ID: "funding", Height: 1}}
+		if s.confirmations > 0 {
+			txs = append(txs, record.Tx{ID: "first", Height: 12})
+		}
+		j := handBuilt(txs, answered(s.viewedAt, s.node, &pb.GetChannelResponse{Channel: ch}), answered(100, record.Hub, &pb.GetSettlementResponse{Settlement: settlement}))
+		here := end{s.node, ch.ChannelId}
+		assert.Equal(t, s.broken, !j.countsOnlyWhatIsFinal(here, j.views[here][0]), name)
+	}
+}

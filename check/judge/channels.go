@@ -11,6 +11,9 @@ import (
 
 const open = pb.ChannelStatus_CHANNEL_STATUS_OPEN
 
+// newsLag is how many seconds into a calm one group of the hub may still lack another's news.
+const newsLag = 10
+
 // Unfinished reports whether a splice has yet to lock, fail or be cancelled.
 func Unfinished(s *pb.Splice) bool { return s.Status < pb.SpliceStatus_SPLICE_STATUS_LOCKED }
 
@@ -65,6 +68,29 @@ func (j *judge) addsUp(at end, v view) bool {
 	return true
 }
 
+// replacedWithout reports whether the hub's wallet may count, in a candidate's place, a transaction of its settlement
+// that lacks the channel. That is the one in a block, or else the newest. A fault can keep news of the next from the channel until a calm.
+func (j *judge) replacedWithout(at end, v view, c *pb.Candidate) bool {
+	if at.node != record.Hub || c.Confirmations > 0 {
+		return false
+	}
+	txs := j.settlements[c.SettlementId].GetTransactions()
+	released := func(i int) float64 { return txs[i].ReleasedAt.AsTime().Sub(j.Began).Seconds() }
+	for i, tx := range txs {
+		has := func(v view) bool {
+			return slices.ContainsFunc(v.Candidates, func(c *pb.Candidate) bool { return txid(c.FundingOutpoint) == tx.Txid })
+		}
+		if released(i) > v.call.End || slices.ContainsFunc(j.views[at], has) {
+			continue
+		}
+		outdated := i+1 < len(txs) && slices.ContainsFunc(j.Calms, func(calm float64) bool { return released(i+1) < calm && calm+newsLag < v.call.Start })
+		if !outdated || j.depth(tx.Txid, v.call) > 0 {
+			return true
+		}
+	}
+	return false
+}
+
 func (j *judge) countsOnlyWhatIsFinal(at end, v view) bool {
 	if !live(v.Channel) {
 		return true
@@ -80,7 +106,7 @@ func (j *judge) countsOnlyWhatIsFinal(at end, v view) bool {
 			wrong = fmt.Sprintf("is ahead of the chain, where %s is %d deep", c.FundingOutpoint, depth)
 		}
 		if c.Signed && !c.Dead {
-			shown = false
+			shown = shown && j.replacedWithout(at, v, c)
 		}
 	}
 	if !shown && !slices.ContainsFunc(v.Candidates, func(c *pb.Candidate) bool { return c.LocalChangeSat == v.PendingSat }) {

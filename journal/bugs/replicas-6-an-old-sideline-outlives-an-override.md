@@ -15,7 +15,7 @@ With a sound word, the sidelined machine's empty disk no longer counts as doubtf
 **Tests.** `TestAMachineThatAnOverridePassedOverVouchesForNoSideline` and `…ForNoIntactDisk` play a third machine that is down, cut off or frozen. `TestTheEmptyDiskOfASidelinedMachineRaisesNoDoubt` is for replicas-8.
 
 **Cost.** Availability with three replicas. Beside a dead machine, a bad disk now waits if the survivor has restarted too or has been alone for 8 s, and so does a process that was down for that long before a sideline.
-The survivor sees the same packets there as in the bug, so no rule can tell them apart. No format or packet changed.
+The survivor sees the same packets there as in the bug, so no rule can tell them apart. No format or packet changed. A restart of under 8 s [no longer counts](seeds-75066916-the-outside-check-met-a-known-wait.md).
 
 **What was rejected.** Clearing the doubt at the next heartbeat fails, because a thawed process first reads old ones. Counting refused connections as touch fails too: a firewall or proxy refuses them as well.
 

@@ -17,7 +17,7 @@ These were known in 0.4.0, except disks-6, which was found by the model that att
 | known-4 | Halt at a missing mark | The documented move to a new host has the same bytes, and must need no new step. A witness off the host is a new feature. A repeated withdrawal [is now caught](stale-3-a-retry-after-a-restore-pays-twice.md) once the first is mined | `TestOpenBugAPaymentThatWasRetriedAfterAnUndeclaredBackupReadsFailed` |
 | known-4, probe-4 | Give a single machine the note in shared memory that a cluster's has | It would catch a snapshot only until the next reboot. Letting it vouch for the disk would trust a directory that was left behind in a move | `TestOpenBugASnapshotOfAWholeHostPublishesInAClaimsLastBlocks` |
 | unlisted-19 | Refuse to start if the mark cannot be written | A node that does not run punishes no cheat. A folder that fails for the whole run can witness nothing | `TestOpenBugARunThatCannotWriteItsMarkIsMissedByIt` |
-| unlisted-19 | Flush a cluster's mark with its log | A hung state folder would then stop the machine. A snapshot of the last second matters only if two are restored after a power cut | None |
+| unlisted-19 | Flush a cluster's mark with its log | A hung state folder would then stop the machine. A snapshot of the last second matters only if two are restored after a power cut | `TestOpenBugTwoSnapshotsOfTheLastSecondPassForCurrent` |
 | known-21 | Let a matching mark vouch for a disk | A snapshot of a whole host matches too, so one restored host could lose confirmed records. Four machines now get four replicas | `TestOpenBugTwoIntactDisksWaitForAThirdMachine` |
 | unlisted-36 | Review all statuses at an override | One that lost nothing leaves the same records, and would then disown every open invoice and take back every failure. The review follows [the first proof](unlisted-36-statuses-after-an-override.md) | `TestOpenBugAnOverrideKeepsAFailureThatItsLostRecordsRepeated` |
 | unlisted-29 | Punish while a survey waits | That needs a shard that reads blocks and signs nothing else, for slots that it may not own | `TestOpenBugAnOverriddenShardPunishesNothingWhileItsSurveyWaits` |

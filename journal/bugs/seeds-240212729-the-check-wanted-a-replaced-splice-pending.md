@@ -1,0 +1,12 @@
+# seeds-240212729: the outside check wanted a replaced splice to be pending
+
+**Found by** the outside check, on seeds 240212729, 22284061 and 75066916. It is a bug of the check.
+
+**How it showed.** `pending` was broken at the hub, which listed a signed candidate beside a `pending_sat` of 0. Each time a bump had just replaced the settlement without that channel.
+
+**Cause.** Since [miller-1](miller-1-a-dropped-splice-in-counts-twice.md) the hub shows nothing as pending there, because its wallet counts the replacement, and the money would show twice. The judge still had the older rule.
+
+**Fix** (`check/judge/channels.go`). The judge accepts a 0 only at the hub, for a candidate that is not mined, and once the settlement has released a transaction that the channel never lists.
+That transaction must be the newest or be mined, or its successor must be younger than the last calm. The manual now has the rule.
+
+**Test.** `TestOnlyAReplacementThatLacksTheChannelEndsItsPendingAmount` has two views that must pass, and seven that must not.
