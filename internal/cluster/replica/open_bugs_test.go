@@ -1,8 +1,11 @@
 package replica_test
 
 import (
+	"sync"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
 	"harborlane.example/spliced/internal/cluster/replica"
@@ -11,45 +14,47 @@ import (
 )
 
 // missedSnapshots confirms a record that only two machines have, cuts their power, and restores their snapshots from just before it.
-// It counts those that pass for current. Unless the marks have time to follow, their flushes are held, so that the last second does not depend on the clock.
+// It counts those that pass for current. Unless the marks have time to follow, their writes are held, so that the last second does not depend on the clock.
 func missedSnapshots(t *testing.T, marksFollow bool) (missed int) {
-	mount := func(root string) *disk.Disk {
-		d, err := disk.Mount(root)
-		require.NoError(t, err)
-		return d
-	}
-	snapshot := func(d *disk.Disk) disk.Image {
-		image, err := d.Snapshot()
-		require.NoError(t, err)
-		return image
-	}
-	stateDir := t.TempDir() + "/state"
-	state := mount(stateDir)
-	var data []*disk.Disk
+	var held sync.RWMutex
+	state := vfs.NewCrashableMem()
+	stateFS := errorfs.Wrap(state, errorfs.InjectorFunc(func(errorfs.Op) error {
+		held.RLock()
+		defer held.RUnlock()
+		return nil
+	}))
+	var disks []*disk.Disk
 	c := newCluster(t, 3, 1, func(cfg *replica.Config) {
-		data = append(data, mount(cfg.Dir))
-		cfg.FS, cfg.StateDir, cfg.StateFS = data[cfg.Self], stateDir, state
+		d, err := disk.Mount(cfg.Dir)
+		require.NoError(t, err)
+		disks = append(disks, d)
+		cfg.FS, cfg.StateDir, cfg.StateFS = d, "/state", stateFS
 	})
 	c.fill(0, 0, 1)
 	c.allSettled()
 	c.stop(2)
 
-	state.Hang(true)
-	defer state.Hang(false)
-	snapshots := []disk.Image{snapshot(data[0]), snapshot(data[1])}
-	c.fill(0, 1, 2)
-	marks := snapshot(state)
-	state.Hang(false)
+	var snapshots []disk.Image
+	afterCut := func() *vfs.MemFS {
+		held.Lock()
+		defer held.Unlock()
+		for _, d := range disks[:2] {
+			image, err := d.Snapshot()
+			require.NoError(t, err)
+			snapshots = append(snapshots, image)
+		}
+		c.fill(0, 1, 2)
+		return state.CrashClone(vfs.CrashCloneCfg{})
+	}()
 	c.stop(0)
 	c.stop(1)
 	if marksFollow {
-		marks = snapshot(state)
+		afterCut = state.CrashClone(vfs.CrashCloneCfg{})
 	}
 
-	require.NoError(t, marks.Restore(stateDir))
 	for m, image := range snapshots {
 		cfg := &c.configs[m]
-		cfg.FS, cfg.StateFS = nil, nil
+		cfg.FS, cfg.StateFS = nil, afterCut
 		require.NoError(t, image.Restore(cfg.Dir))
 		if c.start(m); !c.hosts[m].Displaces() {
 			missed++
