@@ -110,6 +110,9 @@ func Run(ctx context.Context, config Config) (*record.Record, error) {
 		return nil, err
 	}
 	defer r.close()
+	if r.record.From, err = r.rig.EarlierRelease(); err != nil {
+		return nil, err
+	}
 	r.at(0)
 	c := client{r, rand.New(rand.NewPCG(config.Seed, 0)), ""}
 	if c.setUp(); r.ctx.Err() != nil {

@@ -11,10 +11,10 @@ const (
 	hintAge     = 1.0 // seconds from the read of a keysend's hint to its first call
 )
 
-// upgradedAt returns when a node began to run this release, which is 0 if it always has.
+// upgradedAt returns when a node left 0.3.0, which is 0 if it never ran that. No later release is allowed anything.
 func (j *judge) upgradedAt(node string) float64 {
 	for _, f := range j.Faults {
-		if f.Kind == record.Upgrade && f.Node == node {
+		if f.Kind == record.Upgrade && f.Node == node && j.From == "" {
 			return f.End
 		}
 	}

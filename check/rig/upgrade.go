@@ -1,9 +1,29 @@
 package rig
 
 import (
+	"fmt"
+	"os/exec"
 	"path/filepath"
+	"regexp"
 	"slices"
 )
+
+var releaseNumber = regexp.MustCompile(`version (\d+\.\d+\.\d+)`)
+
+// EarlierRelease returns the number of the release that the nodes begin on, if that is an earlier one and prints a number.
+func (r *Rig) EarlierRelease() (string, error) {
+	if r.config.From == "" {
+		return "", nil
+	}
+	out, err := exec.Command(filepath.Join(r.config.From, "spliced"), "--version").Output()
+	if err != nil {
+		return "", fmt.Errorf("the version of the earlier release: %w", err)
+	}
+	if match := releaseNumber.FindSubmatch(out); match != nil {
+		return string(match[1]), nil
+	}
+	return "", nil
+}
 
 // Outdated reports whether the process still has the earlier release.
 func (p *Process) Outdated() bool {

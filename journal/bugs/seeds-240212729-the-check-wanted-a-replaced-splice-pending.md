@@ -10,3 +10,6 @@
 That transaction must be the newest or be mined, or its successor must be younger than the last calm. The manual now has the rule.
 
 **Test.** `TestOnlyAReplacementThatLacksTheChannelEndsItsPendingAmount` has two views that must pass, and seven that must not.
+
+**seeds-874567965.** A run that began on 0.4.0 broke `export`, with receipts that were right. The judge took every earlier release for 0.3.0, whose receipts lack the opening fee.
+The record now names the release, and only 0.3.0 gets the judge's allowances.
