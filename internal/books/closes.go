@@ -89,7 +89,7 @@ func (c *onChain) finish(a *account) {
 	for i := range a.Closures {
 		k := &a.Closures[i]
 		if k.At.After(at) { // a clock that has stepped back must not change their order
-			at = k.At
+			at = k.At.Round(0)
 		}
 		if i == 0 {
 			stood = *k

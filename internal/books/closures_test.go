@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"harborlane.example/spliced/internal/groups/group/grouptest"
 	"harborlane.example/spliced/internal/ledger"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/op"
@@ -26,4 +27,21 @@ func TestAClosesLastWordCountsThoughTheClockHasSteppedBack(t *testing.T) {
 		{At: at(3), Taken: 5000, Unrecorded: true},
 	}}})
 	require.Equal(t, []ln.Msat{5000, 0}, []ln.Msat{loss, possible})
+}
+
+func TestARevisionHasTheSameDateBeforeAndAfterItIsStored(t *testing.T) {
+	closed := time.Now()
+	revised := grouptest.Slept(t, closed.Add(time.Minute), -15*time.Minute)
+	dates := func(closed, revised time.Time) (all []int64) {
+		c := &onChain{export: &export{write: func(e *ledger.Entry) error {
+			all = append(all, e.At.UnixNano())
+			return nil
+		}}}
+		c.finish(&account{ChannelBooks: op.ChannelBooks{ClosedAt: closed, Closures: []op.Closure{
+			{At: closed, PossibleLoss: 5000}, {At: revised, Taken: 5000, Unrecorded: true},
+		}}})
+		require.NotEmpty(t, all)
+		return all
+	}
+	require.Equal(t, dates(closed.Round(0), revised.Round(0)), dates(closed, revised))
 }

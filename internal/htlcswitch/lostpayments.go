@@ -50,7 +50,11 @@ func (sw *Switch) endUnknown(p, rival *payment, why *op.Error) {
 // A lost state may have paid its key under another hash, as a keysend or a payment to an address.
 func (sw *Switch) mayReuseLostKey(p *payment, failure op.Code) bool {
 	r := sw.review
-	return r != nil && failure.Retryable() && !p.Created.After(r.Halted) && !sw.setBackBehind(r.Halted)
+	if r == nil || !failure.Retryable() || p.Created.After(r.Halted) {
+		return false
+	}
+	// Once the clock has gone back, new payments have such dates too. But none is begun during the review, or is dated in the future.
+	return !sw.setBackBehind(r.Halted) || sw.reviewing() || sw.setBackBehind(p.Created)
 }
 
 // mayHavePaid reports whether an invoice that we have no record of paying is old enough for a lost state to have paid it.

@@ -183,7 +183,7 @@ func (sw *Switch) Outdated() { sw.beginReview() }
 func (sw *Switch) HaltedByProof() {
 	sw.beginReview()
 	if r := sw.review; r != nil && format.Active() >= 8 {
-		r.Halted, r.Table, r.After = sw.env.Now(), op.PaymentTable, nil
+		r.Halted, r.Table, r.After = sw.afterAllRecords(), op.PaymentTable, nil
 		sw.env.Put([]byte(keyspace.Review), codec.Marshal(r))
 	}
 }

@@ -11,6 +11,12 @@ import (
 )
 
 func TestAKeysendThatFailedBeforeARestoreWasProvedIsNeverSent(t *testing.T) {
+	t.Run("a steady clock", func(t *testing.T) { failBeforeTheProof(t, 0) })
+	t.Run("a fast clock that is put right before the proof", func(t *testing.T) { failBeforeTheProof(t, time.Minute) })
+	t.Run("a very fast one", func(t *testing.T) { failBeforeTheProof(t, time.Hour) })
+}
+
+func failBeforeTheProof(t *testing.T, fast time.Duration) {
 	w, hub, phones := rig.Star(t, 1, 1, rig.Options{Shards: 3, Alone: true})
 	s := &stage{World: w, t: t, hub: hub, phone: phones[0]}
 	send := func(key string) *op.Payment {
@@ -24,10 +30,12 @@ func TestAKeysendThatFailedBeforeARestoreWasProvedIsNeverSent(t *testing.T) {
 	s.phone.Wire.Cut()
 	hub.Restore(backup)
 	s.Advance(time.Second)
+	s.Sim.SetClock(t, fast)
 	require.Equal(t, op.PeerOffline, send("k").Failure.Code)
 	overloaded, onlyBound := s.machine(), &Keysend{Key: "only bound", Payee: s.phone.ID, Amount: 1000}
 	overloaded.meanwhile = func() { overloaded.full = true }
 	require.Error(t, errOf(overloaded.Keysend(t.Context(), onlyBound)))
+	s.Sim.SetClock(t, -fast)
 	s.Heal()
 	s.Advance(time.Second)
 	require.True(t, hasCode(errOf(s.machine().Keysend(t.Context(), onlyBound)), op.OutcomeUnknown))
