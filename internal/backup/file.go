@@ -2,6 +2,7 @@ package backup
 
 import (
 	"bufio"
+	"bytes"
 	"crypto/cipher"
 	"crypto/rand"
 	"encoding/binary"
@@ -122,9 +123,12 @@ func NewReader(file io.Reader, ring *keys.Ring) (*Reader, error) {
 		return nil, ErrNotABackup
 	}
 	first, err := r.readLine()
-	if err != nil {
+	switch {
+	case err != nil:
 		return nil, err
-	} else if string(first) != magic+layout {
+	case bytes.HasSuffix(first, []byte("\r\n")):
+		return nil, fmt.Errorf("%w: it was copied as text, which has changed its line ends; copy the original as binary", ErrDamaged)
+	case string(first) != magic+layout:
 		return nil, ErrTooNew
 	}
 	header, err := r.readLine()

@@ -86,6 +86,7 @@ func TestOtherFilesAreNamedForWhatTheyAre(t *testing.T) {
 	require.ErrorIs(t, refusal(nil), ErrNotABackup)
 	require.ErrorIs(t, refusal([]byte("role = 'hub'\nshards = 48\n")), ErrNotABackup)
 	require.ErrorIs(t, refusal([]byte(magic+"2\n")), ErrTooNew)
+	require.ErrorContains(t, refusal(bytes.ReplaceAll(file, []byte("\n"), []byte("\r\n"))), "line ends")
 	later, _ := sample(t, Header{Format: format.Newest + 1})
 	require.ErrorIs(t, refusal(later), ErrTooNew)
 }

@@ -57,7 +57,7 @@ type Graph struct {
 	store  *store
 	router *Router
 	counts counters
-	// synced says that the graph has been complete at some time.
+	// synced says that the graph has been complete at some time since the clock was last set.
 	synced atomic.Bool
 
 	// inboxes never changes. own is the inbox of our own announcements.

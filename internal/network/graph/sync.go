@@ -35,7 +35,7 @@ var errTooManyChannels = errors.New("the peer lists more channels than the graph
 // sync keeps the graph complete with a routing peer's, for as long as the link lasts.
 func (l *link) sync() {
 	g := l.graph
-	news := &lnwire.GossipTimestampFilter{Chain: g.cfg.Chain, First: uint32(g.cfg.Date().Add(-newsMargin).Unix()), Range: math.MaxUint32}
+	news, began, date := g.newsFilter(), time.Now(), g.cfg.Date().Round(0)
 	// The margin comes all at once, and to an empty graph it would be more channels than can wait for the chain.
 	queries := l.conn.Init().Has(lnwire.GossipQueries)
 	if !queries || g.synced.Load() {
@@ -52,6 +52,10 @@ func (l *link) sync() {
 	for live := true; live; live = sleep(l.ctx, time.Second) {
 		switch since := time.Since(compared); {
 		case l.inbox.muted():
+		case (g.cfg.Date().Sub(date) - time.Since(began)).Abs() > newsMargin:
+			// The clock has been set, so gossip may have been judged and asked for by a wrong date.
+			news, began, date, compared = g.newsFilter(), time.Now(), g.cfg.Date().Round(0), time.Time{}
+			g.synced.Store(false)
 		case since >= syncEvery || since >= syncRetry && (err != nil || l.inbox.lost.Load()):
 			l.inbox.lost.Store(false)
 			err = l.compare()
@@ -67,6 +71,10 @@ func (l *link) sync() {
 			err = l.fetch(drain(l.inbox.missing))
 		}
 	}
+}
+
+func (g *Graph) newsFilter() *lnwire.GossipTimestampFilter {
+	return &lnwire.GossipTimestampFilter{Chain: g.cfg.Chain, First: uint32(g.cfg.Date().Add(-newsMargin).Unix()), Range: math.MaxUint32}
 }
 
 // compare fetches what the peer has and we lack. The batches go in a random order, and each is checked against the graph

@@ -7,6 +7,7 @@ import (
 	"hash/crc32"
 	"io"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -95,6 +96,28 @@ func TestTheHourlySyncFetchesOnlyWhatHasChanged(t *testing.T) {
 		requireSame(w, theirs, g)
 		require.Equal(w, []ln.ShortID{channels[27].ID}, asked(peer))
 	})
+}
+
+func TestTheGraphIsSyncedAgainOnceAWrongClockIsPutRight(t *testing.T) {
+	for _, wrong := range []time.Duration{-30 * time.Hour, 3 * time.Hour, 20 * 24 * time.Hour} {
+		inWorld(t, func(w *world) {
+			var offset atomic.Int64
+			offset.Store(int64(wrong))
+			date := func() time.Time { return time.Now().Add(time.Duration(offset.Load())) }
+			g, theirs, channels := w.start(func(cfg *Config) { cfg.Date = date }), w.start(as(alice)), w.line(3)
+			w.teach(theirs, channels...)
+			join(g, theirs)
+			w.wait(10 * time.Second)
+			offset.Store(0)
+			w.wait(10 * time.Second)
+			requireSame(w, theirs, g)
+			require.True(w, g.Status().Synced)
+
+			theirs.Announce(channels[1].Update(1, time.Now(), 9))
+			w.wait(syncRetry)
+			requireSame(w, theirs, g)
+		})
+	}
 }
 
 func TestGossipThatWasMissedIsAskedFor(t *testing.T) {
