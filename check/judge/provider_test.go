@@ -129,6 +129,32 @@ func TestANamedTokenKeepsToItsLimitAndItsRevocation(t *testing.T) {
 	}
 }
 
+func TestOnlyABumpOfItsWithdrawalTakesATokenPastItsLimit(t *testing.T) {
+	for name, s := range map[string]struct {
+		parent            string
+		amountSat, listed int64
+	}{
+		"it is charged the child's fee":   {"withdrawal", 900, 1_300_000},
+		"forged: it is charged more":      {"withdrawal", 900, 1_300_001},
+		"forged: the child is another's":  {"other", 900, 1_300_000},
+		"forged: the call itself is over": {"withdrawal", 901, 1_300_000},
+	} {
+		withdraw := exchange(51, "withdraw-1", &pb.WithdrawRequest{AmountSat: s.amountSat}, &pb.WithdrawResponse{Txid: "withdrawal", FeeSat: 100})
+		withdraw.NamedToken = "shop"
+		j := handBuilt([]record.Tx{
+			{ID: "withdrawal", Height: 30, Outputs: []record.Output{{Sat: 50_000}}},
+			{ID: "other", Height: 30, Outputs: []record.Output{{Sat: 50_000}}},
+			{ID: "child", Height: 30, Inputs: []string{s.parent + ":0"}, Outputs: []record.Output{{Sat: 49_700}}},
+		},
+			exchange(50, "", &pb.CreateTokenRequest{Name: "shop", DailyLimitMsat: 1_000_000}, &pb.CreateTokenResponse{}), withdraw,
+			exchange(101, "", &pb.ListTokensRequest{}, &pb.ListTokensResponse{Tokens: []*pb.Token{{Name: "shop", SpentMsat: s.listed}}}),
+		)
+		j.bumpable["withdrawal"], j.bumpable["other"], j.ownSpends["child"] = true, true, record.Hub
+		j.checkTokens([]*record.Call{withdraw})
+		assertVerdict(t, name, j)
+	}
+}
+
 func TestTheAuditLogHasEachCallThatSpent(t *testing.T) {
 	for name, change := range map[string]func(*tokenScene){
 		"the payment is recorded":                   func(*tokenScene) {},

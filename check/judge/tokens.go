@@ -74,11 +74,31 @@ func (j *judge) checkTokens(delegated []*record.Call) {
 			j.breach(Tokens, "{%v} has spent %d msat", terms, spent)
 		}
 		listed := those(final[*pb.ListTokensResponse](j, record.Hub).GetTokens(), func(t *pb.Token) bool { return t.Name == terms.Name })
-		if len(listed) != 1 || listed[0].SpentMsat < spent || listed[0].SpentMsat > terms.DailyLimitMsat ||
+		if len(listed) != 1 || listed[0].SpentMsat < spent || listed[0].SpentMsat > terms.DailyLimitMsat+j.bumpsOf(calls) ||
 			revokedBy(revokes, j.Audit) && listed[0].Status != pb.TokenStatus_TOKEN_STATUS_REVOKED {
 			j.breach(Tokens, "{%v} has spent %d msat, has the revocations %v, and ends as %v", terms, spent, revokes, listed)
 		}
 	}
+}
+
+// bumpsOf adds up the fees, in msat, of the mined children that may have paid for these calls' withdrawals.
+// A token is charged for those, and its limit does not stop them.
+func (j *judge) bumpsOf(calls []*record.Call) (fees int64) {
+	var withdrawals []string
+	for _, c := range calling(calls, "Withdraw") {
+		for _, repeat := range j.ops[c.Op] { // Only the admin's may have got an answer.
+			if w, ok := repeat.Response.(*pb.WithdrawResponse); ok {
+				withdrawals = append(withdrawals, w.Txid)
+			}
+		}
+	}
+	for id := range j.ownSpends {
+		child, f := j.chain.txs[id], family{seen: map[string]bool{}}
+		if j.gather(&f, child); slices.ContainsFunc(withdrawals, func(id string) bool { return f.seen[id] }) {
+			fees += 1000 * j.chain.fee(child)
+		}
+	}
+	return fees
 }
 
 func revokedBy(revokes []*record.Call, t float64) bool {

@@ -13,3 +13,7 @@ That transaction must be the newest or be mined, or its successor must be younge
 
 **seeds-874567965.** A run that began on 0.4.0 broke `export`, with receipts that were right. The judge took every earlier release for 0.3.0, whose receipts lack the opening fee.
 The record now names the release, and only 0.3.0 gets the judge's allowances.
+
+**seeds-487901583.** A run broke `tokens`, with a token that was listed as 148 sat past its limit. Its calls had kept to the limit, and the wallet had then bumped its withdrawal for 970 sat.
+This release charges a token for that, and the manual says that the limit does not stop it. The judge now lets the listed sum pass the limit by the fees of mined children of that token's withdrawals.
+The cost of its calls is held to the limit as before. See `TestOnlyABumpOfItsWithdrawalTakesATokenPastItsLimit`.
