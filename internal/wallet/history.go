@@ -34,7 +34,7 @@ func (w *Wallet) file(b *chain.Block) {
 		row.Height, row.Index, row.At = b.Height, tx.Index, at
 		if p := w.find(tx.ID); p != nil {
 			row.Order = &p.Order
-			if hasMark(tx.LockTime, repaymentEra) {
+			if row.Parent == (chainhash.Hash{}) && len(marksOf(tx.MsgTx)) > 0 {
 				w.noteOutputs(tx.ID, tx.MsgTx, true)
 			}
 		} else if row.Parent == (chainhash.Hash{}) && !refiled {

@@ -34,8 +34,9 @@ type lostOutput struct {
 	Sweep   bool  `cbor:"5,keyasint,omitzero"`
 	SpentAt int32 `cbor:"6,keyasint,omitzero"`
 	// Known says that it is not lost, but of a repayment that this state has made. A shard that goes back alone forgets that.
-	Known    bool   `cbor:"7,keyasint,omitzero"`
-	LockTime uint32 `cbor:"8,keyasint,omitzero"`
+	Known bool `cbor:"7,keyasint,omitzero"`
+	// Mark names the debt that it repays, if any.
+	Mark Mark `cbor:"8,keyasint,omitzero"`
 	// Withdrawn says that its transaction has the mark of a withdrawal.
 	Withdrawn bool `cbor:"9,keyasint,omitzero"`
 }
@@ -99,12 +100,13 @@ func (w *Wallet) noteOutputs(id chainhash.Hash, tx *wire.MsgTx, known bool) {
 
 // paidOut lists the outputs that are not the wallet's.
 func (w *Wallet) paidOut(id chainhash.Hash, tx *wire.MsgTx) (outputs []*lostOutput) {
-	sweep, withdrawn := w.maySweep(tx), isMarkedWithdrawal(tx)
+	sweep, withdrawn, marks := w.maySweep(tx), isMarkedWithdrawal(tx), make([]Mark, len(tx.TxOut))
+	copy(marks, marksOf(tx))
 	for n, out := range tx.TxOut {
-		if w.scripts[string(out.PkScript)] == nil {
+		if w.scripts[string(out.PkScript)] == nil && out.Value > 0 {
 			at := wire.OutPoint{Hash: id, Index: uint32(n)}
 			outputs = append(outputs, &lostOutput{
-				At: at, Script: out.PkScript, Amount: ln.Sat(out.Value), Height: w.state.Height, Sweep: sweep, LockTime: tx.LockTime, Withdrawn: withdrawn,
+				At: at, Script: out.PkScript, Amount: ln.Sat(out.Value), Height: w.state.Height, Sweep: sweep, Mark: marks[n], Withdrawn: withdrawn,
 			})
 		}
 	}

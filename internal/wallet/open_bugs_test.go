@@ -64,31 +64,3 @@ func TestOpenBugADeepReorgFreesTheCoinOfWhatAnEarlierReleaseSawMined(t *testing.
 	require.Len(t, r.chain.Mempool(), 1)
 	openbugs.Expect(t, "pouch-6", len(r.reserve("a", Need{Amount: 1})) == 0, "the coin of an undone transaction is kept for it")
 }
-
-func TestOpenBugAFundingOfDozensOfRepaymentsPassesForAnother(t *testing.T) {
-	const push, capacity = 5_000_000, 20_007
-	r := funded(t, 5_000_000)
-	var outputs []*wire.TxOut
-	var marks uint32
-	for i := range byte(40) {
-		script := append([]byte{0, 32, i}, make([]byte, 31)...)
-		outputs, marks = append(outputs, wire.NewTxOut(20_000+int64(i), script)), marks|RepaymentMark(ln.NodeID{2, i}, push)
-	}
-	check := func() (doubt *op.Error) {
-		r.mine(1)
-		r.do(func() {
-			doubt = r.w.CheckUnrepaid(1, RepaymentMark(ln.NodeID{3}, push), func(c ln.Sat) bool { return c == capacity })
-		})
-		return doubt
-	}
-	require.Nil(t, check())
-	r.do(func() {
-		tx, coins, _, err := r.w.Build("opening", outputs, Terms{Rate: market})
-		require.Nil(t, err)
-		tx.LockTime = marks
-		r.w.Send(tx, coins, false)
-		r.w.Release("opening")
-	})
-	doubt := check()
-	openbugs.Expect(t, "stale-3", doubt == nil, "a debt that nobody has repaid is still owed", doubt)
-}

@@ -89,7 +89,7 @@ func (w *Wallet) checkCaughtUp() *op.Error {
 }
 
 // CheckUnpaidSince is OutcomeUnknown if a funding from that height on may have given a peer the amount.
-func (w *Wallet) CheckUnpaidSince(height int32, peer ln.NodeID, amount ln.Sat) *op.Error {
+func (w *Wallet) CheckUnpaidSince(height int32, peer ln.NodeID, amount ln.Sat, debt uint64) *op.Error {
 	if err := w.checkCaughtUp(); err != nil {
 		return err
 	}
@@ -106,5 +106,5 @@ func (w *Wallet) CheckUnpaidSince(height int32, peer ln.NodeID, amount ln.Sat) *
 		}
 		return doubt == nil
 	})
-	return cmp.Or(doubt, w.CheckUnrepaid(height, RepaymentMark(peer, amount.Msat()), func(capacity ln.Sat) bool { return capacity > amount }))
+	return cmp.Or(doubt, w.CheckUnrepaid(height, peer, amount.Msat(), debt, func(capacity ln.Sat) bool { return capacity > amount }))
 }

@@ -29,10 +29,10 @@ func TestNoRowGrowsWithThePushes(t *testing.T) {
 	r.group.Restart()
 	r.mine(1)
 	r.do(func() {
-		require.Equal(t, op.OutcomeUnknown, r.w.CheckUnpaidSince(since, peer(399), 5000).Code)
-		require.Nil(t, r.w.CheckUnpaidSince(since+1, peer(399), 5000), "a later debt")
-		require.Nil(t, r.w.CheckUnpaidSince(since, peer(399), 5001), "a larger debt")
-		require.Nil(t, r.w.CheckUnpaidSince(since, peer(400), 5000), "another peer")
+		require.Equal(t, op.OutcomeUnknown, r.w.CheckUnpaidSince(since, peer(399), 5000, 0).Code)
+		require.Nil(t, r.w.CheckUnpaidSince(since+1, peer(399), 5000, 0), "a later debt")
+		require.Nil(t, r.w.CheckUnpaidSince(since, peer(399), 5001, 0), "a larger debt")
+		require.Nil(t, r.w.CheckUnpaidSince(since, peer(400), 5000, 0), "another peer")
 	})
 
 	r.mine(pushesKept)

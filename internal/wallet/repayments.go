@@ -5,39 +5,72 @@ import (
 	"encoding/binary"
 	"slices"
 
+	"github.com/btcsuite/btcd/txscript/v2"
+	"github.com/btcsuite/btcd/wire/v2"
+
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/op"
 )
 
-// A funding that repays debts says so in its lock time, which is a date long past. Each debt sets some of that date's low bits. So
+// A funding that repays debts has their channels first, and an OP_RETURN output with a Mark for each. So
 // a state that has lost its record of a repayment finds it on chain, and takes no other funding for it.
+
+// Mark names a debt. It is never zero.
+type Mark uint32
+
 const (
-	repaymentEra = 3 << repaymentBits
-	// The lock time has repaymentBits, of which a debt sets up to bitsPerDebt.
-	repaymentBits, bitsPerDebt = 28, 6
+	markSize = 4
+	// MaxRepayments is how many marks a standard transaction can hold.
+	MaxRepayments = txscript.MaxDataCarrierSize / markSize
 )
 
-// RepaymentMark is the lock time of a funding that repays one debt. Those of several are joined by OR.
-func RepaymentMark(peer ln.NodeID, amount ln.Msat) uint32 {
-	mark, sum := uint32(repaymentEra), sha256.Sum256(binary.BigEndian.AppendUint64(peer[:], uint64(amount)))
-	for _, b := range sum[:bitsPerDebt] {
-		mark |= 1 << (b % repaymentBits)
+// RepaymentMark takes letters.OpenChannel's Debt, which is zero before format 8.
+func RepaymentMark(peer ln.NodeID, amount ln.Msat, debt uint64) Mark {
+	sum := sha256.Sum256(binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(peer[:], uint64(amount)), debt))
+	return max(1, Mark(binary.BigEndian.Uint32(sum[:])))
+}
+
+// MarksOutput names what a funding's first outputs repay.
+func MarksOutput(marks []Mark) *wire.TxOut {
+	script, size := []byte{txscript.OP_RETURN}, byte(len(marks)*markSize)
+	if size > txscript.OP_DATA_75 {
+		script = append(script, txscript.OP_PUSHDATA1)
 	}
-	return mark
+	script = append(script, size)
+	for _, mark := range marks {
+		script = binary.BigEndian.AppendUint32(script, uint32(mark))
+	}
+	return wire.NewTxOut(0, script)
 }
 
-func hasMark(lockTime, mark uint32) bool {
-	return lockTime>>repaymentBits == repaymentEra>>repaymentBits && lockTime&mark == mark
+func marksOf(tx *wire.MsgTx) (marks []Mark) {
+	i := slices.IndexFunc(tx.TxOut, func(out *wire.TxOut) bool { return txscript.IsNullData(out.PkScript) })
+	if i < 0 {
+		return nil
+	}
+	pushes, _ := txscript.PushedData(tx.TxOut[i].PkScript) // IsNullData has parsed it.
+	for data := slices.Concat(pushes...); len(data) >= markSize; data = data[markSize:] {
+		marks = append(marks, Mark(binary.BigEndian.Uint32(data)))
+	}
+	return marks
 }
 
-// CheckUnrepaid is OutcomeUnknown if any state of the wallet's has sent a funding with that mark and a capacity that fits, from that height on.
-func (w *Wallet) CheckUnrepaid(since int32, mark uint32, fits func(capacity ln.Sat) bool) *op.Error {
+// CheckUnrepaid is OutcomeUnknown if any state of the wallet's has repaid a debt from that height on. A mark from before format 8
+// names only the peer and the amount, so it counts only with a capacity that fits.
+func (w *Wallet) CheckUnrepaid(since int32, peer ln.NodeID, amount ln.Msat, debt uint64, fits func(capacity ln.Sat) bool) *op.Error {
+	exact, vague := RepaymentMark(peer, amount, debt), RepaymentMark(peer, amount, 0)
 	outputs := slices.Clone(w.lostOutputs())
 	for _, p := range w.expected() {
-		outputs = append(outputs, w.paidOut(p.id, p.tx)...)
+		if p.Own != nil { // A peer can add any output to a splice.
+			outputs = append(outputs, w.paidOut(p.id, p.tx)...)
+		}
 	}
 	for _, o := range outputs {
-		if o.mayFund() && hasMark(o.LockTime, mark) && o.Height >= since && fits(o.Amount) {
+		named := o.Mark == exact
+		if o.Mark == vague {
+			named = fits(o.Amount)
+		}
+		if named && o.mayFund() && o.Height >= since {
 			return o.fundedAlready()
 		}
 	}

@@ -144,6 +144,7 @@ func (c *control) batch() (batch []*open) {
 
 // fund sends out a transaction for as much of a batch as the wallet can pay, or else deals with its first request.
 func (c *control) fund(batch []*open) {
+	batch, marks := markRepayments(batch)
 	var outputs []*wire.TxOut
 	var amount ln.Sat
 	rate := cmp.Or(batch[0].Request.FeeRate, c.Chain.FeeRate())
@@ -162,7 +163,7 @@ func (c *control) fund(batch []*open) {
 	}
 	owner := c.freeOwner()
 	restore := c.wallet.Lift(debtsOf(batch))
-	tx, coins, fee, err := c.wallet.Build(owner, outputs, wallet.Terms{Rate: rate, FeeLimit: share * ln.Sat(len(outputs)), MaxCoins: coinsPaidFor(batch, rate), Owed: owed})
+	tx, coins, fee, err := c.wallet.Build(owner, slices.Concat(outputs, marks), wallet.Terms{Rate: rate, FeeLimit: share * ln.Sat(len(outputs)), MaxCoins: coinsPaidFor(batch, rate), Owed: owed})
 	restore()
 	switch {
 	case err == nil:
@@ -191,7 +192,6 @@ func (c *control) fund(batch []*open) {
 			return
 		}
 	}
-	markRepayments(tx, batch)
 	f := &funding{owner: owner, opens: slices.Clone(batch), tx: tx, coins: coins, fee: fee, began: c.env.Now()}
 	c.fundings = append(c.fundings, f)
 	at := wire.OutPoint{Hash: tx.TxHash()}
@@ -235,22 +235,30 @@ func (o *open) price() ln.Sat {
 // paysCustomer reports whether an opening delivers a payment that the hub has collected, or repays one.
 func (o *open) paysCustomer() bool { return o.Asker != nil && o.Request.Channels[0].Push > 0 }
 
-// markRepayments takes a transaction that is not signed yet.
-func markRepayments(tx *wire.MsgTx, batch []*open) {
-	var marks uint32
+func (o *open) repays() bool { return o.paysCustomer() && o.Request.Channels[0].Repays != 0 }
+
+// markRepayments puts a batch's repayments first, and returns the output that names them, if any. Those that it has no room for are left out.
+func markRepayments(batch []*open) ([]*open, []*wire.TxOut) {
+	var first, rest []*open
+	var marks []wallet.Mark
 	for _, o := range batch {
-		if ch := o.Request.Channels[0]; o.paysCustomer() && ch.Repays != 0 {
-			marks |= wallet.RepaymentMark(ch.Peer, ch.Push)
+		if ch := o.Request.Channels[0]; !o.repays() {
+			rest = append(rest, o)
+		} else if len(first) < wallet.MaxRepayments {
+			first, marks = append(first, o), append(marks, wallet.RepaymentMark(ch.Peer, ch.Push, o.Asker.Debt))
 		}
 	}
-	tx.LockTime = cmp.Or(marks, tx.LockTime)
+	if len(marks) == 0 {
+		return batch, nil
+	}
+	return append(first, rest...), []*wire.TxOut{wallet.MarksOutput(marks)}
 }
 
 // debtsOf names the earmarks that a batch is to pay out.
 func debtsOf(batch []*open) (owners []string) {
 	for _, o := range batch {
-		if lost := o.Request.Channels[0].Repays; o.paysCustomer() && lost != 0 {
-			owners = append(owners, channelOwner(lost, false))
+		if o.repays() {
+			owners = append(owners, channelOwner(o.Request.Channels[0].Repays, false))
 		}
 	}
 	return owners

@@ -17,7 +17,6 @@ import (
 	"harborlane.example/spliced/internal/groups/slot"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/op"
-	"harborlane.example/spliced/internal/wallet"
 )
 
 const (
@@ -60,6 +59,7 @@ type openRecord struct {
 type asker struct {
 	Tag  ln.Hash       `cbor:"2,keyasint"`
 	Sale *letters.Sale `cbor:"3,keyasint,omitempty"`
+	Debt uint64        `cbor:"4,keyasint,omitzero"`
 }
 
 // open is one request. All its channels are in one transaction, which it may share with others.
@@ -124,16 +124,16 @@ func (c *control) openFor(m *letters.OpenChannel) {
 		c.tell(&letters.ChannelOpened{Tag: m.Tag, Peer: m.Channel.Peer, Failure: err, Withheld: err.Code == op.OutcomeUnknown})
 		return
 	}
-	c.begin(&open{openRecord: openRecord{Request: op.Open{Channels: []op.NewChannel{m.Channel}}, Asker: &asker{m.Tag, m.Sale}}})
+	c.begin(&open{openRecord: openRecord{Request: op.Open{Channels: []op.NewChannel{m.Channel}}, Asker: &asker{m.Tag, m.Sale, m.Debt}}})
 }
 
 // checkOwed refuses a repayment that a lost state may have made.
 func (c *control) checkOwed(m *letters.OpenChannel) *op.Error {
 	switch ch := m.Channel; {
 	case m.UnlessPaidSince != 0:
-		return c.wallet.CheckUnpaidSince(m.UnlessPaidSince, ch.Peer, ch.Push.Sat())
+		return c.wallet.CheckUnpaidSince(m.UnlessPaidSince, ch.Peer, ch.Push.Sat(), m.Debt)
 	case m.UnlessRepaidSince != 0:
-		return c.wallet.CheckUnrepaid(m.UnlessRepaidSince, wallet.RepaymentMark(ch.Peer, ch.Push), func(capacity ln.Sat) bool {
+		return c.wallet.CheckUnrepaid(m.UnlessRepaidSince, ch.Peer, ch.Push, m.Debt, func(capacity ln.Sat) bool {
 			return capacity > ch.Push.Sat() && letters.Signature(capacity) == letters.Signature(ch.Capacity)
 		})
 	}

@@ -20,14 +20,16 @@ type OpenChannel struct {
 	Sale *Sale `cbor:"3,keyasint,omitempty"`
 	// UnlessPaidSince, if set, is a height from which an earlier channel may have paid the same debt.
 	UnlessPaidSince int32 `cbor:"4,keyasint,omitzero"`
-	// UnlessRepaidSince, if set, is a height from which a repayment whose capacity has the same Signature has paid the debt.
+	// UnlessRepaidSince, if set, is a height from which a funding that names the debt has paid it.
 	UnlessRepaidSince int32 `cbor:"5,keyasint,omitzero"`
+	// Debt tells what the channel repays from the peer's other debts, in every history. It came with format 8.
+	Debt uint64 `cbor:"6,keyasint,omitzero"`
 }
 
 // SignatureRange bounds a Signature.
 const SignatureRange ln.Sat = 1000
 
-// Signature is the last digits of a repayment's capacity, which tell it from the other channels of its transaction.
+// Signature is the last digits of a repayment's capacity, which stand in for OpenChannel.Debt before format 8.
 func Signature(capacity ln.Sat) ln.Sat { return capacity % SignatureRange }
 
 // Sale is what the control group needs to know of a channel that is sold.

@@ -62,6 +62,8 @@ type debt struct {
 	Restored bool `cbor:"9,keyasint,omitzero"`
 	// Push says that its one part is a push, so that Lost is no channel's alias.
 	Push bool `cbor:"10,keyasint,omitzero"`
+	// Named says that it was entered under format 8. An older one may be a push without saying so, and so has no sure name.
+	Named bool `cbor:"11,keyasint,omitzero"`
 
 	// lean says that the wallet could not fund a channel with spare room.
 	lean    bool
@@ -78,13 +80,16 @@ func (d *debt) key() []byte {
 // tag differs from every order's, since no order has a channel's alias for its id.
 func (d *debt) tag() ln.Hash { return liquidity.Tag(d.Lost) }
 
-// signature is the same in every history that has the debt. A push gets another alias in each, so it goes by its payment hash.
-func (d *debt) signature() ln.Sat {
-	name := uint64(d.Lost)
+// name is the same in every history that has the debt. A push gets another alias in each, so it goes by its payment hash.
+func (d *debt) name() uint64 {
 	if d.Push {
-		name = binary.BigEndian.Uint64(d.Parts[0].Hash[:])
+		return binary.BigEndian.Uint64(d.Parts[0].Hash[:])
 	}
-	return 1 + ln.Sat(name%uint64(letters.SignatureRange-3)) // a prime, and no round capacity
+	return uint64(d.Lost)
+}
+
+func (d *debt) signature() ln.Sat {
+	return 1 + ln.Sat(d.name()%uint64(letters.SignatureRange-3)) // a prime, and no round capacity
 }
 
 func (s *repayments) saveDebt(d *debt) { s.env.Put(d.key(), codec.Marshal(d)) }
@@ -121,6 +126,7 @@ func (s *repayments) owe(e *entry, amount ln.Msat, parts []lnwire.Repayment) {
 
 func (s *repayments) enter(from *entry, d *debt) {
 	d.Peer, d.Restored = from.Peer, format.Active() >= 8 && (from.Guard.Restored() || from.Guard.Freshness() == recovery.Stale)
+	d.Named = format.Active() >= 8
 	s.debts = append(s.debts, d)
 	s.repayAt = s.shared.Now
 	s.saveDebt(d)
@@ -222,7 +228,11 @@ func (s *repayments) tickDebts() (due time.Time) {
 			s.repayAt = group.Sooner(s.repayAt, d.retryAt)
 		default:
 			ch := op.NewChannel{Peer: d.Peer, Capacity: s.capacityFor(d), Push: d.Amount, Repays: d.Lost}
-			s.tell(&letters.OpenChannel{Tag: d.tag(), Channel: ch, UnlessPaidSince: d.ForgottenSince, UnlessRepaidSince: s.repayableSince(d)})
+			m := &letters.OpenChannel{Tag: d.tag(), Channel: ch, UnlessPaidSince: d.ForgottenSince, UnlessRepaidSince: s.repayableSince(d)}
+			if d.Named {
+				m.Debt = d.name()
+			}
+			s.tell(m)
 			d.Asked, d.Channel = true, 0
 			s.saveDebt(d)
 		}
