@@ -38,3 +38,24 @@ func TestACoinsReturnCountsTowardItsSplicesFeeLimit(t *testing.T) {
 		alice.Agree(0)
 	}
 }
+
+func TestACheapReturnLeavesTheRestOfTheLimitToTheReplacement(t *testing.T) {
+	t.Parallel()
+	w, alice, bob := standardPair(t)
+	bob.Out.HoldAt(lnwire.TypeTxSignatures)
+	rig.Ask[op.Splice](alice.Node, &op.RequestSplice{Key: w.Key(), Channel: alice.Alias, Amount: 300_000, Mode: op.SpliceNow, FeeLimit: 12_000})
+	w.Run()
+	alice.Wire.Cut()
+	w.Mine(36)
+	w.Chain.SetFeeRate(ln.SatPerVByte(200))
+	w.Mine(1)
+	rig.Equal(w, "the cancel", cancelling(w, alice), op.NoAnswer)
+	w.Heal()
+	w.Advance(rest)
+	w.Chain.SetFeeRate(market)
+	for range 3 {
+		reunite(w)
+	}
+	rig.Equal(w, "status", alice.Splice().Status, op.SpliceCancelled)
+	alice.Agree(0)
+}

@@ -9,6 +9,7 @@ import (
 	"github.com/btcsuite/btcd/wire/v2"
 	"github.com/stretchr/testify/require"
 
+	"harborlane.example/spliced/internal/chain/chaintest"
 	"harborlane.example/spliced/internal/groups/group"
 	"harborlane.example/spliced/internal/lab/openbugs"
 	"harborlane.example/spliced/internal/lab/rig"
@@ -239,4 +240,84 @@ func TestALostWithdrawalToAScriptIsTakenForNoChannel(t *testing.T) {
 			require.Equal(t, op.OutcomeUnknown, refusal(hub, new(request)).Code)
 		})
 	}
+}
+
+func TestARestoreThatRestartsBeforeItsSearchEndsStillLooksInTheMempool(t *testing.T) {
+	t.Parallel()
+	for _, fromSeed := range []bool{true, false} {
+		w := rig.New(t, 1)
+		hub := w.Node("hub", rig.Options{Hub: true, Alone: true})
+		old, birth := hub.Backup(), w.Chain.Tip().Height
+		w.Mine(5)
+		w.Fund([]*rig.Node{hub}, rig.Coin)
+		request := op.Withdraw{Key: "once", Script: chaintest.Anyone, Amount: 50_000}
+		first := rig.Ask[op.Withdrawn](hub, new(request))
+		hub.Blind()
+		if fromSeed {
+			hub.RestoreSeed(birth)
+		} else {
+			hub.RollBack(old)
+			hub.Recover()
+		}
+		w.Advance(time.Second)
+		hub.Crash()
+		hub.See()
+		w.Advance(time.Minute)
+		require.Contains(t, refusal(hub, new(request)).Message, first.TxID.String())
+	}
+}
+
+func TestANodeThatCameFromItsSeedRepeatsNoSweepAfterALaterRestore(t *testing.T) {
+	t.Parallel()
+	w := rig.New(t, 1)
+	hub := w.Node("hub", rig.Options{Hub: true})
+	hub.RestoreSeed(w.Chain.Tip().Height)
+	w.Fund([]*rig.Node{hub}, rig.Coin)
+	old, request := hub.Backup(), op.Withdraw{Key: "once", Script: chaintest.Anyone, All: true}
+	rig.Ask[op.Withdrawn](hub, new(request))
+	w.Fund([]*rig.Node{hub}, rig.Coin)
+	hub.RollBack(old)
+	hub.Recover()
+	w.Advance(time.Second)
+	require.Equal(t, op.OutcomeUnknown, refusal(hub, new(request)).Code)
+}
+
+// loseWithdrawal restores a phone whose lost withdrawal only a miner has. It has had a deposit since, which suits a withdrawal better.
+func loseWithdrawal(t *testing.T, request op.Withdraw) (w *rig.World, phone *rig.Node, lost *wire.MsgTx) {
+	w = rig.New(t, 1)
+	phone = w.Node("phone", rig.Options{})
+	w.Fund([]*rig.Node{phone}, rig.Coin)
+	old := phone.Backup()
+	w.Chain.SetMempoolMinFee(ln.SatPerVByte(500))
+	rig.Ask[op.Withdrawn](phone, &request)
+	lost = phone.Broadcast[len(phone.Broadcast)-1]
+	phone.RollBack(old)
+	w.Chain.SetMempoolMinFee(0)
+	phone.Recover()
+	w.Fund([]*rig.Node{phone}, 200_000)
+	return w, phone, lost
+}
+
+func TestOpenBugAWithdrawalThatOnlyAMinerHasIsRepeatedAfterARecovery(t *testing.T) {
+	t.Parallel()
+	request := op.Withdraw{Key: "once", Script: chaintest.Anyone, Amount: 50_000}
+	w, phone, lost := loseWithdrawal(t, request)
+	before := phone.Wallet().Spendable
+	for range 2 {
+		phone.Call(new(request))
+		w.Mine(1)
+	}
+	_ = w.Chain.Force(lost) // It fails if the repeat has taken its coin.
+	w.Mine(6)
+	times := (before - phone.Wallet().Spendable) / request.Amount
+	require.Contains(t, []ln.Sat{1, 2}, times)
+	openbugs.Expect(t, "stale-3", times == 1, "a key pays once")
+}
+
+func TestAnotherWithdrawalAfterARecoverySpendsOnlyTheCoinThatItNeeds(t *testing.T) {
+	t.Parallel()
+	w, phone, lost := loseWithdrawal(t, op.Withdraw{Key: "answered", Script: chaintest.Anyone, Amount: 50_000})
+	rig.Ask[op.Withdrawn](phone, &op.Withdraw{Key: "another", Script: chaintest.Anyone, Amount: 60_000})
+	w.Mine(1)
+	require.NoError(t, w.Chain.Force(lost), "the withdrawal that was answered can still be mined")
 }

@@ -160,9 +160,9 @@ func (w *Wallet) checkNotRepeated(doubt func(*lostOutput) *op.Error) *op.Error {
 	return nil
 }
 
-// checkNotWithdrawn lets a wallet that is restored from its seed be emptied, since that is often why it was.
+// checkNotWithdrawn lets a wallet that is restored from only its seed be emptied, since that is often why it was.
 func (w *Wallet) checkNotWithdrawn(r *op.Withdraw) *op.Error {
-	if r.All && w.FromSeed {
+	if r.All && w.FromSeed && !w.knownStale() {
 		return nil
 	}
 	return w.checkNotRepeated(func(o *lostOutput) *op.Error {

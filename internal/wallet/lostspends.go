@@ -6,6 +6,7 @@ import (
 
 	"github.com/btcsuite/btcd/wire/v2"
 
+	"harborlane.example/spliced/internal/format"
 	"harborlane.example/spliced/internal/ln"
 )
 
@@ -15,7 +16,7 @@ import (
 // outPointsPerLook bounds one question to the mempool.
 const outPointsPerLook = 500
 
-// lostSpends is a search of the mempool. It is not stored, since each start of a restored wallet makes one.
+// lostSpends is a search of the mempool. Only the need for it is stored, and a restart begins it anew.
 type lostSpends struct {
 	// unasked has the outputs that the mempool has yet to answer for, the first of which it is being asked about.
 	unasked []wire.OutPoint
@@ -75,6 +76,10 @@ func (w *Wallet) askForAll() {
 }
 
 func (w *Wallet) askMempool() {
+	if owed := format.Active() >= 8 && (w.lost.again || w.Seeking()); owed != w.state.Unsought {
+		w.state.Unsought = owed
+		w.saveState()
+	}
 	if asked, env := slices.Clone(w.lost.unasked[:min(len(w.lost.unasked), outPointsPerLook)]), w.env; len(asked) > 0 {
 		w.source.Mempool(asked, func(txs []*wire.MsgTx) { env.Post(&spendsSeen{len(asked), txs}) })
 	}

@@ -97,6 +97,8 @@ type state struct {
 	CloseCosts []closeCost `cbor:"34,keyasint,omitzero"`
 	// NotedFrom, if set, is the height from which keyspace.Pushes has every funding.
 	NotedFrom int32 `cbor:"41,keyasint,omitzero"`
+	// Unsought says that a restored wallet has yet to search the mempool at the tip. It came with format 8.
+	Unsought bool `cbor:"42,keyasint,omitzero"`
 }
 
 func coinKey(o wire.OutPoint) []byte {
@@ -191,6 +193,9 @@ func (w *Wallet) Resume(height int32) {
 	w.state.Height = max(w.state.Height, height)
 	w.findBeaten(w.published...) // which an earlier release did not
 	w.Lender.resume()
+	if w.state.Unsought {
+		w.SeekLostSpends()
+	}
 }
 
 // Height is that of the last block connected.

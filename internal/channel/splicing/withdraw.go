@@ -59,6 +59,9 @@ func (s *standardSplice) letGo() {
 			k.disowned = true
 			sp.host.Raise(&events.Lost{TxIDs: []chainhash.Hash{k.OutPoint.Hash}})
 		}
+		if r := sp.Request; k.Withdrawn && r != nil && k.Request == r.ID { // A block may have shown that the return cost less than its estimate.
+			k.FeeLimit = r.feeLeft()
+		}
 		if k.Request != 0 && (k.longDead(sp.node) || k.conflicted(sp.node) && sp.Request != nil && sp.Request.Cancelling) {
 			k.Request = 0
 			sp.Request.requeue(cannotConfirm)
