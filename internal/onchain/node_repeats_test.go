@@ -302,16 +302,10 @@ func TestOpenBugAWithdrawalThatOnlyAMinerHasIsRepeatedAfterARecovery(t *testing.
 	t.Parallel()
 	request := op.Withdraw{Key: "once", Script: chaintest.Anyone, Amount: 50_000}
 	w, phone, lost := loseWithdrawal(t, request)
-	before := phone.Wallet().Spendable
-	for range 2 {
-		phone.Call(new(request))
-		w.Mine(1)
-	}
-	_ = w.Chain.Force(lost) // It fails if the repeat has taken its coin.
-	w.Mine(6)
-	times := (before - phone.Wallet().Spendable) / request.Amount
-	require.Contains(t, []ln.Sat{1, 2}, times)
-	openbugs.Expect(t, "stale-3", times == 1, "a key pays once")
+	repeat := rig.Ask[op.Withdrawn](phone, new(request))
+	w.Mine(1)
+	require.Equal(t, repeat, rig.Ask[op.Withdrawn](phone, new(request)), "it is repeated at most once")
+	openbugs.Expect(t, "stale-3", w.Chain.Force(lost) != nil, "a block cannot have the lost withdrawal too")
 }
 
 func TestAnotherWithdrawalAfterARecoverySpendsOnlyTheCoinThatItNeeds(t *testing.T) {
