@@ -9,7 +9,7 @@ stale-3 was a known issue of 0.4.0. suspects-18 was found by the model that test
 **Fix.** It keeps their outputs for 4,032 blocks (`wallet/lostoutputs.go`).
 
 - A withdrawal under an unknown key is `outcome_unknown` if one has its address and amount. So is an opening with a push, if one has its capacity.
-- A repayment's capacity ends in three digits that come from its debt, and its transaction's lock time has six bits that do. A debt is dropped, with an error in the log, if an earlier funding has both.
+- A repayment's transaction [names its debt](#naming-a-debt). A debt is dropped, with an error in the log, if an earlier funding names it.
 - The balance is `incomplete` while one that may be a funding is unspent.
 
 **Tests.** `TestAWithdrawalThatIsRetriedAfterARecoveryIsNotMadeAgain`, `TestAnOpeningThatIsRetriedAfterARecoveryPushesNothingAgain`, `TestARestoredHubPaysADebtOnce` and `TestARestoredHubsBalanceIsIncompleteWhileAYoungerChannelsPeerIsAway`.
@@ -56,6 +56,15 @@ A client that kept retrying was told `outcome_unknown` while the node was halted
 It covers keysends to any payee and payments to a Lightning address. See `TestAKeysendThatIsRetriedAcrossARecoveryIsNeverSent` and `TestAPaymentToAnAddressThatIsRetriedAcrossARecoveryGetsNoSecondInvoice`.
 It costs a payment that was first asked for during the halt a new key, and needs format 8.
 
+## Naming a debt
+
+At first each debt set six bits of its funding's lock time. A funding of dozens of repayments had every bit set, and passed for any debt whose three digits one of its capacities had. Two debts of one amount to one peer also matched once in 997.
+
+The repaying channels now come first in their transaction, and an `OP_RETURN` output has four bytes for each, from the peer, the amount and the debt's alias or payment hash (`wallet/repayments.go`). A lost repayment passes for another once in 2^32.
+A debt from before format 8 is named by its peer, its amount and the digits. See `TestAFullFundingOfRepaymentsPassesForNoOtherDebt`, which replaces the expected failure.
+
+It costs 11 vB, and 4 for each debt. A funding holds at most 20 repayments, since more would not relay. Format 8 has three more fields.
+
 ## What remains
 
 **No fix is possible for a key that first returns after `recover`**, unless somebody else has kept it (`TestOpenBugAPaymentToAnAddressThatIsRetriedAfterARecoveryIsMadeAgain`). The disk and the request have the same bytes whether the lost state paid under that key or never saw it,
@@ -63,6 +72,9 @@ and one must be refused while the other must be paid. A Lightning address's serv
 
 One narrower cure was not built: a spliced hub could keep the tags of its phones' payments to addresses.
 
-A debt can still match a lost funding of dozens of repayments, whose lock time has every bit set: `TestOpenBugAFundingOfDozensOfRepaymentsPassesForAnother`. No cure was tried. A limit on the repayments in one funding would make it rarer, and an output that names them would end it.
+**A withdrawal whose lost transaction is in neither a block nor the server's mempool is repeated**, and both can be mined if the repeat takes other coins (`TestOpenBugAWithdrawalThatOnlyAMinerHasIsRepeatedAfterARecovery`).
+The disk, the chain and the request are the same as for a new withdrawal, so it cannot be refused. The only other cure is to make the two conflict. That was built: a withdrawal after a restore spent every free coin, and that test then passed.
+But a withdrawal under another key did the same, and so double-spent a lost one whose caller had been told that it was sent (`TestAnotherWithdrawalAfterARecoverySpendsOnlyTheCoinThatItNeeds` failed). It would do that to a customer's lost funding too.
+The node cannot tell the two requests apart, so the cure was dropped.
 
 An opening with no push is made again, and costs its fee. The restore has closed the first channel, so its caller still ends with one. The wallet does not see a younger channel that the peer funded, or follow one through a splice.
