@@ -78,13 +78,15 @@ func CreateWith[S Secret](dir string, chain Chain, secret S) error {
 // Restore is CreateWith for the secret of a node whose directory is lost. Its old channels close. The node reads the chain from
 // a height before its first coin or channel. If that is zero, Restore asks the chain server for the height of the phrase's birthday.
 // With no birthday, or on regtest, the node reads from the start. A height is lowered if the chain servers show that it may be too high.
+// If they are out of reach, the first start needs one, and checks it then.
 func Restore[S Secret](dir string, chain Chain, secret S, height int32) error {
 	c, secrets, err := prepare(chain, secret)
 	if err != nil {
 		return err
 	}
 	c.Wallet.RestoreHeight = int64(height)
-	c.Wallet.RestoreHeight, err = machine.RestoreHeight(context.Background(), c, secrets.Seed)
+	from, unchecked, err := machine.RestoreHeight(context.Background(), c, secrets.Seed)
+	c.SetRestoreHeight(from, unchecked)
 	if err := cmp.Or(err, c.Check()); err != nil {
 		return err
 	}

@@ -6,14 +6,18 @@ package phone_test
 import (
 	"bytes"
 	"encoding/hex"
+	"errors"
 	"net"
 	"path/filepath"
 	"strings"
+	"sync/atomic"
 	"testing"
 
+	"github.com/btcsuite/btcd/chainhash/v2"
 	"github.com/stretchr/testify/require"
 
 	"harborlane.example/spliced/internal/app/cli/clitest"
+	"harborlane.example/spliced/internal/chain/chaintest"
 	"harborlane.example/spliced/internal/lab/simchain"
 	"harborlane.example/spliced/phone"
 	pb "harborlane.example/spliced/proto/spliced/v1"
@@ -95,4 +99,71 @@ func TestALightRestoreLowersItsHeightThoughAServerHangsUp(t *testing.T) {
 	found := filepath.Join(w.Root, "found")
 	require.NoError(t, phone.Restore(found, chain, phone.Phrase{Words: phone.NewDatedPhrase()}, w.Height()))
 	require.Contains(t, w.Machine(found, "").Read("spliced.toml"), "restore_height = 1\n")
+}
+
+func TestTheFirstStartChecksARestoreHeightThatNoServerCould(t *testing.T) {
+	w, ctx := clitest.NewSignetWorld(t), t.Context()
+	w.Mine(5)
+	server, oldest := chaintest.NewFaulty(t, w.Server.URL), []chainhash.Hash{w.Sim.Block(1).Hash, w.Sim.Block(2).Hash}
+	chain := phone.Chain{
+		Network: phone.Signet, SignetChallenge: hex.EncodeToString(w.Server.Network.Challenge),
+		URL: server.URL, User: w.Server.User, Password: w.Server.Password,
+	}
+	lost, phrase := filepath.Join(w.Root, "lost"), phone.Phrase{Words: phone.NewDatedPhrase()}
+	start := func(dir string) *phone.Phone {
+		p, err := phone.Options{Phrase: &phrase, StateDir: dir + "-state"}.Start(ctx, dir)
+		require.NoError(t, err)
+		return p
+	}
+	require.NoError(t, phone.CreateWith(lost, chain, phrase))
+	p := start(lost)
+	made, err := p.NewAddress(ctx, &pb.NewAddressRequest{})
+	require.NoError(t, errors.Join(err, p.Close()))
+	w.Send(made.Address, 70_000)
+	w.Mine(10)
+
+	light := phone.Chain{Network: chain.Network, SignetChallenge: chain.SignetChallenge}
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	door := &shuttable{Listener: listener}
+	go simchain.NewElectrum(w.Sim).Serve(ctx, door)
+	light.Electrum = []string{"tcp://" + listener.Addr().String()}
+
+	for name, c := range map[string]struct {
+		chain         phone.Chain
+		atInit, later chaintest.Fault
+	}{
+		"away":   {chain: chain, atInit: chaintest.Fault{Down: true}},
+		"pruned": {chain, chaintest.Fault{PrunedBlocks: oldest}, chaintest.Fault{PrunedBlocks: oldest}},
+		"light":  {chain: light},
+	} {
+		found := filepath.Join(w.Root, name)
+		server.Set(c.atInit)
+		door.shut.Store(true)
+		require.NoError(t, phone.Restore(found, c.chain, phrase, w.Height()-2))
+		server.Set(c.later)
+		door.shut.Store(false)
+		for range 2 {
+			p := start(found)
+			w.Until("the coin is found: "+name, func() bool {
+				wallet, _ := p.GetWallet(ctx, &pb.GetWalletRequest{})
+				return wallet.GetBalance().GetSpendableSat() == 70_000
+			})
+			require.NoError(t, p.Close())
+		}
+	}
+}
+
+// shuttable drops each connection that comes while it is shut.
+type shuttable struct {
+	net.Listener
+	shut atomic.Bool
+}
+
+func (l *shuttable) Accept() (net.Conn, error) {
+	conn, err := l.Listener.Accept()
+	if err == nil && l.shut.Load() {
+		conn.Close()
+	}
+	return conn, err
 }

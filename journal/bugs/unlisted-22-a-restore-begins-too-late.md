@@ -19,11 +19,18 @@ With a Bitcoin node, a given height is lowered to that of the seed's birthday if
 and missed that the seed bounds the search. Such a restore reads the blocks since the birthday, as one with no height does, and `init` waits up to 30 s for the server.
 At first a light phone was left with its first 20 addresses alone, and a tester's coin at the 25th was missed (mason-8). It now uses the birthday too: `TestALightRestoreLowersItsHeightToTheBirthday`.
 
-## No fix is possible for the rest
+## A server that is away at `init`, or has pruned
 
-A height that is too high still hides older coins if the chain servers are out of reach at `init`, if the Bitcoin node has pruned the birthday's block, or if the seed has no birthday (`TestOpenBugARestoreHeightThatIsTooHighHidesOlderCoins`).
-An unspent coin leaves no trace in later blocks, so only the earlier ones can show it. A pruned server lacks them. With no birthday the only bound is block 1, which is the default: a height is the user's order not to read so far.
-Bitcoin Core's `scantxoutset` could warn of such coins, but we cannot run that program.
+`init` now notes in `made.toml` that it could not check the height. The first start then needs a server, makes the same check before any group opens, and notes the result. If the Bitcoin node has pruned the birthday's block,
+the node bisects for the oldest block that is served, reads from there, and warns. That is left to the start because a server goes on pruning. See `TestTheFirstStartChecksARestoreHeightThatNoServerCould`.
+
+It costs such a phone its offline first start, and a pruned restore up to 20 more block downloads.
+
+## What remains
+
+A height that is too high still hides coins in blocks that the server has pruned, or older coins of a seed with no birthday (`TestOpenBugARestoreHeightThatIsTooHighHidesOlderCoins`).
+An unspent coin leaves no trace in later blocks, so only the earlier ones or the UTXO set can show it. With no birthday the only bound is block 1, which is the default: a height is the user's order not to read so far.
+btcd looks up an unspent output only by its outpoint, so with a pruned btcd no fix is possible. Bitcoin Core's `scantxoutset` could find such coins. That was not built, since we cannot run that program to try it.
 
 Nor can a node know how many unpaid addresses its lost self gave out. Histories with 500 and with 1,000 of them leave the same chain and seed. To skip the whole gap limit would put the next deposit where the next restore does not look,
 and two restores with no deposit between them would still skip to the same address.

@@ -108,12 +108,12 @@ func (a *app) initialize(ctx context.Context, p *plan) error {
 		return err
 	}
 	if p.restore != "" && p.fromBackup == "" {
-		height, err := machine.RestoreHeight(ctx, configs[0], secrets.Seed)
+		height, unchecked, err := machine.RestoreHeight(ctx, configs[0], secrets.Seed)
 		if err != nil {
 			return op.BadField("--restore-height", "is needed: %v", err)
 		}
 		for _, c := range configs {
-			c.Wallet.RestoreHeight = height
+			c.SetRestoreHeight(height, unchecked)
 		}
 	}
 	secrets.Password, err = a.initialPassword(ctx, p, root, configs[0])

@@ -35,6 +35,9 @@ const (
 
 // Config is the settings of one machine of a node.
 type Config struct {
+	// heightUnchecked is no setting. It goes into the note of a new directory.
+	heightUnchecked bool
+
 	Network    string     `toml:"network"`
 	Role       Role       `toml:"role"`
 	Shards     int        `toml:"shards"`

@@ -1,6 +1,7 @@
 package config
 
 import (
+	"cmp"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -21,6 +22,9 @@ type made struct {
 	Imprint string `toml:"imprint"`
 	// RestoreHeight is kept here too, since the operator may put back the settings of the node that was lost.
 	RestoreHeight int64 `toml:"restore_height,omitempty"`
+	// Unchecked says that no chain server has yet been able to tell whether that is too high. LoweredTo is then the result of the first start's check.
+	Unchecked bool  `toml:"unchecked,omitempty"`
+	LoweredTo int64 `toml:"lowered_to,omitempty"`
 }
 
 func (d Dir) madePath() string { return filepath.Join(d.Data(), "made.toml") }
@@ -28,11 +32,39 @@ func (d Dir) madePath() string { return filepath.Join(d.Data(), "made.toml") }
 func (d Dir) imprint() string { return fmt.Sprintf("%x", store.Imprint(d.identityPath())) }
 
 func (d Dir) writeMade(c *Config) error {
-	text := fmt.Appendf(nil, "at = %s\nimprint = %q\n", time.Now().UTC().Format(time.RFC3339), d.imprint())
-	if height := c.Wallet.RestoreHeight; height != 0 {
-		text = fmt.Appendf(text, "restore_height = %d\n", height)
+	return writeFile(d.madePath(), made{At: time.Now(), Imprint: d.imprint(), RestoreHeight: c.Wallet.RestoreHeight, Unchecked: c.heightUnchecked}.text())
+}
+
+func (m made) text() []byte {
+	text := fmt.Appendf(nil, "at = %s\nimprint = %q\n", m.At.UTC().Format(time.RFC3339), m.Imprint)
+	if m.RestoreHeight != 0 {
+		text = fmt.Appendf(text, "restore_height = %d\n", m.RestoreHeight)
 	}
-	return writeFile(d.madePath(), text)
+	if m.Unchecked || m.LoweredTo != 0 {
+		text = fmt.Appendf(text, "unchecked = %t\nlowered_to = %d\n", m.Unchecked, m.LoweredTo)
+	}
+	return text
+}
+
+// SetRestoreHeight is for a directory that is about to be made.
+func (c *Config) SetRestoreHeight(height int64, unchecked bool) {
+	c.Wallet.RestoreHeight, c.heightUnchecked = height, unchecked
+}
+
+// RestoreHeight returns the settings' height, or what the first start has lowered that same height to. unchecked says that it has yet to.
+func (d Dir) RestoreHeight(c *Config) (height int64, unchecked bool) {
+	m, height := d.readMade(), c.Wallet.RestoreHeight
+	if height == m.RestoreHeight {
+		height = cmp.Or(m.LoweredTo, height)
+	}
+	return height, m.Unchecked && height > 1
+}
+
+// CheckedRestoreHeight notes the result of that check.
+func (d Dir) CheckedRestoreHeight(given, lowered int64) error {
+	m := d.readMade()
+	m.RestoreHeight, m.Unchecked, m.LoweredTo = given, false, lowered
+	return replaceFile(d.madePath(), m.text())
 }
 
 // readMade returns the zero value if there is no note to read.

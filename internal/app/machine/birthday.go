@@ -5,10 +5,14 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
+	"sort"
 	"time"
 
 	"harborlane.example/spliced/internal/app/config"
 	"harborlane.example/spliced/internal/bolt3"
+	"harborlane.example/spliced/internal/chain"
+	"harborlane.example/spliced/internal/chain/electrum"
 	"harborlane.example/spliced/internal/curve"
 	"harborlane.example/spliced/internal/keys"
 )
@@ -22,63 +26,79 @@ const (
 	firstAddresses, firstUsePatience = 20, 30 * time.Second
 )
 
-// RestoreHeight returns the height from which a restored seed's money is to be looked for. The settings may name one,
-// which is lowered if the chain servers show that it may be too high.
-func RestoreHeight(ctx context.Context, cfg *config.Config, seed keys.Root) (int64, error) {
-	switch given := cfg.Wallet.RestoreHeight; {
-	case given == 0:
-		return birthHeight(ctx, cfg, seed)
-	case given > 1 && cfg.Chain.Light():
-		return min(given, cmp.Or(int64(firstUse(ctx, cfg, seed)), given)), nil
-	case given > 1 && hasBirthday(cfg, seed):
-		return min(given, cmp.Or(int64(servedBirthday(ctx, cfg, seed)), given)), nil
-	default:
-		return given, nil
+// RestoreHeight returns the height from which a restored seed's money is to be looked for. The settings may name one, which is
+// lowered if the chain servers show that it may be too high. unchecked says that they could not, so that the first start must ask again.
+func RestoreHeight(ctx context.Context, cfg *config.Config, seed keys.Root) (height int64, unchecked bool, err error) {
+	given := cfg.Wallet.RestoreHeight
+	if given == 0 {
+		height, err = birthHeight(ctx, cfg, seed)
+		return height, false, err
 	}
+	if given <= 1 || !cfg.Chain.Light() && !hasBirthday(cfg, seed) {
+		return given, false, nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, firstUsePatience)
+	defer cancel()
+	source, err := dialServers(ctx, cfg, chainConfig(cfg, nil, nil), "")
+	if err != nil {
+		return given, true, nil //nolint:nilerr // A height is also given for a restore with no server in reach.
+	}
+	defer source.Close()
+	first, answered := firstUse(ctx, cfg, seed, source)
+	if full, ok := source.(*chain.Client); ok && first < given && !full.Serves(ctx, int32(first)) {
+		return given, true, nil
+	}
+	return first, !answered || first > int64(source.Tip().Height)+1, nil
+}
+
+// restoreHeight is that of a start, which makes the check that init could not.
+func (s Setup) restoreHeight(ctx context.Context, source Chain, log *slog.Logger) (int64, error) {
+	height, unchecked := s.Dir.RestoreHeight(s.Config)
+	if !unchecked {
+		return height, nil
+	}
+	given := height
+	height, _ = firstUse(ctx, s.Config, s.seed, source) // A server that is in reach and refuses may do so for good.
+	if tip := source.Tip().Height; height > int64(tip)+1 {
+		return 0, fmt.Errorf("the chain server is at height %d, so it cannot check wallet.restore_height yet; start again once it has caught up", tip)
+	}
+	if full, ok := source.(*chain.Client); ok && height < given && !full.Serves(ctx, int32(height)) {
+		born := height
+		height += int64(sort.Search(int(given-born), func(i int) bool { return full.Serves(ctx, int32(born)+int32(i)) }))
+		log.Warn("the chain server lacks the first blocks since the seed's birthday; to find any coins in them, restore again with a server that has them",
+			"birthday_height", born, "read_from", height)
+	}
+	if err := ctx.Err(); err != nil {
+		return 0, err
+	}
+	return height, s.Dir.CheckedRestoreHeight(given, height)
 }
 
 func hasBirthday(cfg *config.Config, seed keys.Root) bool {
 	return !seed.Birthday().IsZero() && cfg.Consensus().Public()
 }
 
-// servedBirthday returns the height of the seed's birthday, or zero if the Bitcoin node is out of reach or has pruned that block.
-func servedBirthday(ctx context.Context, cfg *config.Config, seed keys.Root) int32 {
+// firstUse returns the earliest of the given height, that of the seed's birthday, and that at which a light phone's servers list its first addresses as paid.
+func firstUse(ctx context.Context, cfg *config.Config, seed keys.Root, source Chain) (height int64, answered bool) {
 	ctx, cancel := context.WithTimeout(ctx, firstUsePatience)
 	defer cancel()
-	source, err := dialNode(ctx, cfg, chainConfig(cfg, nil, nil))
-	if err != nil {
-		return 0
-	}
-	defer source.Close()
-	if height := source.HeightSince(ctx, seed.Birthday().Add(-birthdaySlack)); source.Serves(ctx, height) {
-		return height
-	}
-	return 0
-}
-
-// firstUse asks a light phone's servers when the seed's first addresses were paid, or for its birthday if that is earlier.
-// It returns zero if there is neither, or if no server is in reach: a height is also given for such a restore.
-func firstUse(ctx context.Context, cfg *config.Config, seed keys.Root) int32 {
-	ctx, cancel := context.WithTimeout(ctx, firstUsePatience)
-	defer cancel()
-	source, err := dialElectrum(ctx, cfg, chainConfig(cfg, nil, nil), "")
-	if err != nil {
-		return 0
-	}
-	defer source.Close()
-	var scripts [][]byte
-	ring := seed.Ring(cfg.Consensus())
-	for index := range uint32(firstAddresses) {
-		for _, change := range []bool{false, true} {
-			scripts = append(scripts, bolt3.KeyOutput(curve.Public(ring.Wallet(change, index))))
+	height, answered = cfg.Wallet.RestoreHeight, true
+	if light, ok := source.(*electrum.Client); ok {
+		var scripts [][]byte
+		ring := seed.Ring(cfg.Consensus())
+		for index := range uint32(firstAddresses) {
+			for _, change := range []bool{false, true} {
+				scripts = append(scripts, bolt3.KeyOutput(curve.Public(ring.Wallet(change, index))))
+			}
 		}
+		paid, err := light.FirstUse(ctx, scripts) // One server's answer is better than none.
+		height, answered = min(height, cmp.Or(int64(paid), height)), err == nil
 	}
-	height, _ := source.FirstUse(ctx, scripts) // One server's answer is better than none.
 	if hasBirthday(cfg, seed) {
 		born := source.HeightSince(ctx, seed.Birthday().Add(-birthdaySlack))
-		return min(cmp.Or(born, height), cmp.Or(height, born))
+		return min(height, cmp.Or(int64(born), height)), true
 	}
-	return height
+	return height, answered
 }
 
 // birthHeight asks the chain server for the height of the seed's birthday, on a public network. A seed without one must be

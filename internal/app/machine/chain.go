@@ -30,12 +30,15 @@ func DialChain(ctx context.Context, cfg *config.Config, log *slog.Logger) (Chain
 	return dialChain(ctx, cfg, log, nil, "")
 }
 
-func dialChain(ctx context.Context, cfg *config.Config, log *slog.Logger, offline *chain.Offline, dir config.Dir) (source Chain, err error) {
-	if settings := chainConfig(cfg, log, offline); cfg.Chain.Light() {
-		source, err = dialElectrum(ctx, cfg, settings, dir)
-	} else {
-		source, err = dialNode(ctx, cfg, settings)
+func dialServers(ctx context.Context, cfg *config.Config, settings chain.Config, dir config.Dir) (Chain, error) {
+	if cfg.Chain.Light() {
+		return dialElectrum(ctx, cfg, settings, dir)
 	}
+	return dialNode(ctx, cfg, settings)
+}
+
+func dialChain(ctx context.Context, cfg *config.Config, log *slog.Logger, offline *chain.Offline, dir config.Dir) (Chain, error) {
+	source, err := dialServers(ctx, cfg, chainConfig(cfg, log, offline), dir)
 	if err != nil {
 		return nil, err
 	}

@@ -164,7 +164,9 @@ func (m *Machine) awaitFirstStart(log *slog.Logger) (end func()) {
 // out of the question on a public network. A cluster's machine does not wait for its server, since the others cannot restart until it reports.
 func (s Setup) offline(host *replica.Host) *chain.Offline {
 	var after time.Duration
-	switch {
+	switch _, unchecked := s.Dir.RestoreHeight(s.Config); {
+	case unchecked: // A server that came later would be read from that height.
+		return nil
 	case host.Machines() > 1 && !host.Founding():
 		after = 5 * time.Second
 	case !s.InApp, host.FirstRun() && s.Config.Consensus().Public() && s.Config.Wallet.RestoreHeight == 0:
@@ -210,6 +212,11 @@ func NodeConfig(c *config.Config, seed keys.Root) node.Config {
 func (s Setup) startNode(ctx context.Context, m *Machine, log *slog.Logger, observer op.Observer) (*node.Node, error) {
 	c := s.Config
 	cfg := NodeConfig(c, s.seed)
+	birth, err := s.restoreHeight(ctx, m.chain, log)
+	if err != nil {
+		return nil, err
+	}
+	cfg.Birth = int32(birth)
 	if made, fresh := s.Dir.Made(); m.Host.FirstRun() && !fresh {
 		cfg.MayBeCopy, cfg.FirstHeight = true, m.chain.HeightSince(ctx, made)
 	}
@@ -221,7 +228,6 @@ func (s Setup) startNode(ctx context.Context, m *Machine, log *slog.Logger, obse
 		cfg.ChainIndex = full.Index()
 	}
 	if c.Peer.Listen != "" {
-		var err error
 		cfg.Listener, err = socket.Listen(c.Peer.Listen)
 		if err != nil {
 			return nil, fmt.Errorf("peer.listen: %w", err)

@@ -10,6 +10,7 @@ import (
 	"net/http/httptest"
 	"net/http/httputil"
 	"net/url"
+	"slices"
 	"strconv"
 	"sync/atomic"
 	"testing"
@@ -26,6 +27,8 @@ type Fault struct {
 	Down, Hung, WarmingUp bool
 	// Pruned refuses every block.
 	Pruned bool
+	// PrunedBlocks refuses only those.
+	PrunedBlocks []chainhash.Hash
 	// Emptied calls every output spent.
 	Emptied bool
 	// StuckAt, if set, is its tip. With Syncing it admits to the headers past that.
@@ -115,7 +118,7 @@ func (f *Fault) spoil(method string, params []any, reply map[string]any) {
 		reply["result"] = chain.Hex(f.Corrupt(method, raw))
 	case f.WarmingUp:
 		reply["result"], reply["error"] = nil, chain.RPCError{Code: chain.CodeWarmingUp, Message: "Loading block index…"}
-	case f.Pruned && method == "getblock":
+	case method == "getblock" && (f.Pruned || slices.ContainsFunc(f.PrunedBlocks, func(h chainhash.Hash) bool { return params[0] == h.String() })):
 		reply["result"], reply["error"] = nil, chain.RPCError{Code: chain.CodeMisc, Message: "Block not available (pruned data)"}
 	case f.Emptied && method == "gettxout":
 		reply["result"] = nil
