@@ -282,6 +282,19 @@ func TestANodeThatCameFromItsSeedRepeatsNoSweepAfterALaterRestore(t *testing.T) 
 	require.Equal(t, op.OutcomeUnknown, refusal(hub, new(request)).Code)
 }
 
+func TestACopyFromBeforeTheFirstStartRepeatsNoSweep(t *testing.T) {
+	t.Parallel()
+	w := rig.New(t, 1)
+	hub, made := w.Node("hub", rig.Options{Hub: true}), w.Chain.Tip().Height
+	w.Fund([]*rig.Node{hub}, rig.Coin)
+	request := op.Withdraw{Key: "once", Script: chaintest.Anyone, All: true}
+	rig.Ask[op.Withdrawn](hub, new(request))
+	w.Fund([]*rig.Node{hub}, rig.Coin)
+	hub.BeginLate(made)
+	w.Advance(time.Second)
+	require.Equal(t, op.OutcomeUnknown, refusal(hub, new(request)).Code)
+}
+
 // loseWithdrawal restores a phone whose lost withdrawal only a miner has. It has had a deposit since, which suits a withdrawal better.
 func loseWithdrawal(t *testing.T, request op.Withdraw) (w *rig.World, phone *rig.Node, lost *wire.MsgTx) {
 	w = rig.New(t, 1)

@@ -162,7 +162,7 @@ func (w *Wallet) checkNotRepeated(doubt func(*lostOutput) *op.Error) *op.Error {
 
 // checkNotWithdrawn lets a wallet that is restored from only its seed be emptied, since that is often why it was.
 func (w *Wallet) checkNotWithdrawn(r *op.Withdraw) *op.Error {
-	if r.All && w.FromSeed && !w.knownStale() {
+	if r.All && w.OnlySeed && !w.knownStale() {
 		return nil
 	}
 	return w.checkNotRepeated(func(o *lostOutput) *op.Error {

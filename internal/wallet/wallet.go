@@ -119,8 +119,9 @@ type Wallet struct {
 	Gap uint32
 	// Restored says that the seed has been in use before. It may be set after Load.
 	Restored bool
-	// FromSeed says that the node has lost its records. It may be set after Load.
-	FromSeed bool
+	// FromSeed says that the node has lost its records, as a copy from before its first start has too. OnlySeed says
+	// that the operator has restored it from its seed. They may be set after Load.
+	FromSeed, OnlySeed bool
 	// History is its group's. It may be set after Load.
 	History *recovery.History
 	// Decided hears that a transaction from Send is final, or can never be mined. It may be set after Load.

@@ -4,6 +4,6 @@
 
 **Cause.** A restore from the seed may be emptied without the check for repeats. That went by `wallet.restore_height`, which stays in the settings.
 
-**Fix** (`wallet/lostoutputs.go`). The exception ends once the node is known to be stale.
+**Fix** (`wallet/lostoutputs.go`). The exception ends once the node is known to be stale. A copy from before the first start had it too, and no longer does.
 
-**Test.** `TestANodeThatCameFromItsSeedRepeatsNoSweepAfterALaterRestore`. **Cost.** None.
+**Tests.** `TestANodeThatCameFromItsSeedRepeatsNoSweepAfterALaterRestore`, `TestACopyFromBeforeTheFirstStartRepeatsNoSweep`. **Cost.** None.

@@ -129,7 +129,7 @@ func Start(cfg Config) group.Start {
 		c.wallet.Log, c.wallet.AnchorReserve, c.wallet.Feed = cfg.Log, cfg.AnchorReserve, c.feed
 		c.wallet.Pool, c.wallet.Decided = cfg.Pool, c.decided
 		c.wallet.Gap, c.wallet.Restored = cfg.Gap, cfg.Birth != 0 || hasRun
-		c.wallet.FromSeed, c.wallet.History = cfg.Birth != 0, &c.trust.History
+		c.wallet.FromSeed, c.wallet.OnlySeed, c.wallet.History = cfg.Birth != 0, cfg.FromSeed, &c.trust.History
 		c.wallet.Resume(c.blocks.Height())
 		if c.wallet.FromSeed && !hasRun {
 			c.wallet.LostRecords()
