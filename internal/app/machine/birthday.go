@@ -41,7 +41,7 @@ func RestoreHeight(ctx context.Context, cfg *config.Config, seed keys.Root) (hei
 	defer cancel()
 	source, err := dialServers(ctx, cfg, chainConfig(cfg, nil, nil), "")
 	if err != nil {
-		return given, true, nil //nolint:nilerr // A height is also given for a restore with no server in reach.
+		return given, true, nil // A height is also given for a restore with no server in reach.
 	}
 	defer source.Close()
 	first, answered := firstUse(ctx, cfg, seed, source)
