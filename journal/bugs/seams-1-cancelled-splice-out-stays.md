@@ -24,3 +24,6 @@ The peer has signed, so it must keep a commitment on the cancelled splice until 
 **A second model tried to refute this**, by reading. The peer cannot drop the candidate on our word: we could sign it later, and all its commitments on it would be revoked. A cooperative close beside it would pay the market's rate, as `BumpSplice` does already.
 The argument stood.
 We could revoke the candidate by giving the peer our key of its funding. The peer would then have to watch for it for the channel's whole life, and a restored copy of ours that signed it would lose the whole channel. That was not built.
+
+**The cure that needs no fee was then built, and failed.** Between spliced ends, both dropped the candidate at the canceller's `tx_abort`. In the expected failure's scene the channel was free at once, and paid both ways.
+The canceller then completed the cancelled splice with the signature that it had been sent, and had it mined. Its peer had 1,000,000 sat in the channel, and had recovered nothing 2,100 blocks later. That trades a wait for a loss, so it was dropped.

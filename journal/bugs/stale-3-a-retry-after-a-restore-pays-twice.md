@@ -70,7 +70,9 @@ It costs 11 vB, and 4 for each debt. A funding holds at most 20 repayments, sinc
 **No fix is possible for a key that first returns after `recover`**, unless somebody else has kept it (`TestOpenBugAPaymentToAnAddressThatIsRetriedAfterARecoveryIsMadeAgain`). The disk and the request have the same bytes whether the lost state paid under that key or never saw it,
 and one must be refused while the other must be paid. A Lightning address's server gives a new invoice at each call, and LNURL has no field by which it would know a repeat. Another implementation or an earlier release keeps no keysend's tag.
 
-One narrower cure was not built: a spliced hub could keep the tags of its phones' payments to addresses.
+One narrower cure was built as a prototype, and dropped. The phone put a tag of its key in the trampoline onion, and a hub of one shard relayed only the first hash that it saw with that tag. A phone then paid two invoices under one key, with a restore between them.
+The hub refused the second in one scene of four, where both went by its trampoline. Both were paid if the payee was the hub's own customer, if only the second invoice had a usable hint, or if the phone's new channel was with the payee.
+To cover hints too, every payment to an address would have to go by the trampoline at its higher price, or every forward would need a tag and a visit to that tag's shard. Neither was built. Neither helps a hub that pays, or a phone whose next channel is with another node.
 
 **A withdrawal whose lost transaction is in neither a block nor the server's mempool is repeated**, and both can be mined if the repeat takes other coins (`TestOpenBugAWithdrawalThatOnlyAMinerHasIsRepeatedAfterARecovery`).
 The disk, the chain and the request are the same as for a new withdrawal, so it cannot be refused. The only other cure is to make the two conflict. That was built: a withdrawal after a restore spent every free coin, and that test then passed.
