@@ -26,7 +26,8 @@ type Way struct {
 	// Parallel says that several hints name these nodes. A node forwards over any of its channels to the next, so
 	// parts may fit where the whole does not.
 	Parallel bool `cbor:"3,keyasint,omitzero"`
-	// Repriced says that a hop has asked for other terms. It may do so once, but a trampoline for as long as its price rises.
+	// Repriced says that a hop has asked for other terms. It may do so once. A trampoline may for as long as its price rises, and
+	// is Repriced once it has had our last bid at its present delta.
 	Repriced bool `cbor:"4,keyasint,omitzero"`
 }
 
@@ -89,13 +90,8 @@ func (n *Nearby) learn(pt *part, s Setback) (repriced bool) {
 		usable = w.halve(pt.Delivered)
 	case s.Terms == nil:
 	case w.Route.Trampoline: // It forgets each try, so only a price that covers all those so far gets any further.
-		paid := pt.Route.Hops[0].Policy
-		w.Route.Hops = slices.Clone(w.Route.Hops)
-		price := &w.Route.Hops[0].Policy
-		*price = ln.Policy{
-			BaseFee: max(price.BaseFee, s.Terms.BaseFee), FeePPM: max(price.FeePPM, s.Terms.FeePPM), ExpiryDelta: max(price.ExpiryDelta, s.Terms.ExpiryDelta),
-		}
-		if *price != paid {
+		w.Repriced = w.Repriced && s.Terms.ExpiryDelta <= w.price().ExpiryDelta
+		if w.setPrice(higher(w.price(), *s.Terms)); w.price() != pt.Route.Hops[0].Policy {
 			return true
 		}
 	case w.Route.Hops[s.Hop].Policy != pt.Route.Hops[s.Hop].Policy: // Another part has brought the new terms.
@@ -128,7 +124,7 @@ func (n *Nearby) plan(amount, feeLimit ln.Msat, maxParts int, inFlight []*part) 
 
 // planWithin prefers what our channels can send now to what they soon can.
 func (n *Nearby) planWithin(amount, feeLimit ln.Msat, maxParts int, inFlight []*part) ([]leg, *op.Error) {
-	if legs := divide(n.Ways, n.rooms(inFlight, func(o op.Outlet) ln.Msat { return o.Now }), amount, feeLimit, maxParts); legs != nil {
+	if legs := divide(n.Ways, n.rooms(inFlight, sendableNow), amount, feeLimit, maxParts); legs != nil {
 		return legs, nil
 	}
 	soon := n.rooms(inFlight, func(o op.Outlet) ln.Msat { return o.Soon })
@@ -188,3 +184,22 @@ func (n *Nearby) rooms(inFlight []*part, of func(op.Outlet) ln.Msat) (rooms []ro
 	}
 	return rooms
 }
+
+// pin gives each leg that goes straight to the payee the tightest of the Outlets that fits, so that its room is accounted for.
+func (n *Nearby) pin(legs []leg, inFlight []*part) []leg {
+	if len(n.Outlets) == 0 {
+		return legs
+	}
+	rooms := n.rooms(inFlight, sendableNow)
+	slices.SortStableFunc(legs, func(a, b leg) int { return cmp.Compare(b.amount, a.amount) })
+	for i, l := range legs {
+		slices.SortStableFunc(rooms, func(a, b room) int { return cmp.Compare(a.left, b.left) })
+		if at := slices.IndexFunc(rooms, func(r room) bool { return r.peer == l.route.Node(0) && r.left >= l.amount }); at >= 0 && len(l.route.Hops) == 0 {
+			legs[i].route.Channel = rooms[at].channel
+			rooms[at].left -= l.amount
+		}
+	}
+	return legs
+}
+
+func sendableNow(o op.Outlet) ln.Msat { return o.Now }

@@ -148,6 +148,8 @@ type Payer struct {
 	ready, waiting []*payment
 	// refunds lists the payments that are those.
 	refunds []*payment
+	// untried has the prices that payments had no time left to try.
+	untried map[ln.Hash]prices
 	// found has the answers of searches that the next Tick takes.
 	found []*Search
 }
@@ -188,7 +190,11 @@ type Order struct {
 }
 
 // Pay begins a payment whose hash has none under way. Host.Ended follows.
-func (py *Payer) Pay(o *Order) { py.begin(o.payment()) }
+func (py *Payer) Pay(o *Order) {
+	p := o.payment()
+	py.resumePrices(p)
+	py.begin(p)
+}
 
 func (o *Order) payment() *payment {
 	return &payment{

@@ -8,7 +8,7 @@ import (
 
 // Quote answers a call with the price of the parts that a payment would begin with, now or once its channels are ready.
 func (py *Payer) Quote(call *group.Call, o *Order) {
-	switch legs, refusal := o.firstLegs(); {
+	switch legs, refusal := o.firstLegs(ln.MaxMoney.Msat()); {
 	case legs != nil:
 		call.Reply(quoteOf(legs))
 	case refusal != nil && !py.Searches():
@@ -24,14 +24,14 @@ func (py *Payer) Quote(call *group.Call, o *Order) {
 	}
 }
 
-// Fee is that of the Quote, or zero if that would take a search.
+// Fee is that of the first parts, or zero if those would take a search.
 func (o *Order) Fee() ln.Msat {
-	legs, _ := o.firstLegs()
+	legs, _ := o.firstLegs(o.FeeLimit)
 	return quoteOf(legs).Fee
 }
 
-func (o *Order) firstLegs() ([]leg, *op.Error) {
-	return o.Nearby.plan(o.To.Total, ln.MaxMoney.Msat(), o.payment().maxParts(), nil)
+func (o *Order) firstLegs(feeLimit ln.Msat) ([]leg, *op.Error) {
+	return o.Nearby.plan(o.To.Total, feeLimit, o.payment().maxParts(), nil)
 }
 
 func quoteOf(legs []leg) *op.PaymentQuote {

@@ -144,8 +144,17 @@ func (py *Payer) avoid(p *payment, pt *part, s Setback) {
 		if p.has(open) && p.backoffs == 0 { // Those may be about to fail too, and cost less if they are planned together.
 			py.backOff(p, s.Err)
 		}
+	case p.Relay != nil && py.Searches() && s.Hop == route.OwnHop && len(pt.Route.Hops) > 0:
+		// A search knows our channels to that routing peer. Halves that were sent blindly might never add up, and would wait at the payee.
+		p.Nearby = *p.Nearby.without(func(w Way) bool { return w.Route.sameNodes(pt.Route) })
 	default:
 		repriced = p.Nearby.learn(pt, s)
+	}
+	if repriced && pt.Route.Trampoline {
+		if p.declined == nil {
+			p.declined = prices{}
+		}
+		p.declined[pt.Route.Node(0)] = pt.Route.Hops[0].Policy
 	}
 	switch {
 	case repriced && s.failure.Cause == 0: // With a cause, the price is asked only for now.

@@ -40,8 +40,10 @@ func (py *Payer) query(p *payment) *route.Query {
 	for _, pt := range p.Parts {
 		q.InFlight = append(q.InFlight, pt.path())
 	}
-	for _, o := range p.Nearby.Outlets {
-		q.Direct = append(q.Direct, o.Now)
+	if len(p.Nearby.Outlets) > 0 {
+		for _, r := range p.Nearby.rooms(p.Parts, sendableNow) {
+			q.Direct = append(q.Direct, max(0, r.left))
+		}
 	}
 	return q
 }
@@ -93,7 +95,8 @@ func (py *Payer) wrapFound() {
 	py.found = nil
 	py.env.Curve().Each(len(found), func(i int) {
 		if s := found[i]; s.err == nil && !s.pricing {
-			s.wrapped = py.wrap(s.payment, s.legs(s.payment.To.Payee))
+			p := s.payment
+			s.wrapped = py.wrap(p, p.Nearby.pin(s.legs(p.To.Payee), p.Parts))
 		}
 	})
 	for _, s := range found {

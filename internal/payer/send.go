@@ -35,6 +35,8 @@ type attempts struct {
 	backoffs int
 	// hintsTried counts those that a trampoline has been given in vain.
 	hintsTried int
+	// declined has the last price that each trampoline has found too low.
+	declined prices
 	// resumeAt is zero unless the payment is backing off.
 	resumeAt time.Time
 }
@@ -75,6 +77,7 @@ func (py *Payer) advance(p *payment) {
 	case p.Relay != nil && !py.host.MayRelay(p.ID.Channel, p.ID.HTLC):
 		py.stop(p, op.Errorf(op.Unavailable, "the payer's channel is closing"))
 	case p.Failures >= maxFailures || !py.env.Now().Before(p.Until):
+		py.keepPrices(p)
 		py.stop(p, errGaveUp)
 	case unable != nil:
 		py.backOff(p, unable)
@@ -112,6 +115,8 @@ func (py *Payer) sendNearby(p *payment, why *op.Error, mayReprice bool) {
 		py.backOff(p, why)
 	case p.has(open) && p.backoffs < maxBackoffs: // One of those may yet fail, and leave room for another split.
 		py.backOff(p, why)
+	case legs == nil && p.lastBid():
+		py.queue(p)
 	case refusal != nil && !py.Searches():
 		py.stop(p, refusal)
 	case mayReprice:
