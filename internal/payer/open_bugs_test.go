@@ -37,3 +37,22 @@ func TestOpenBugTwoPayersWithNoTagsSucceedThoughTheInvoiceIsPaidOnce(t *testing.
 	both := b.at(w.phone.Node).Status == op.PaymentSucceeded && b.at(other.Node).Status == op.PaymentSucceeded
 	openbugs.Expect(t, "unlisted-16", !both, "a payer that succeeds has paid the invoice's amount")
 }
+
+func TestOpenBugAPaymentThatNearlyFillsRemoteChannelsFails(t *testing.T) {
+	t.Parallel()
+	w := newNetwork(t, setup{windowed: true})
+	shop := w.Node("shop", rig.Options{})
+	var hints [][]ln.Hop
+	var room ln.Msat
+	for _, capacity := range []ln.Sat{100_000, 130_000} {
+		e := w.Open(w.last[0].Node, capacity, 0, shop)[0]
+		hints, room = append(hints, []ln.Hop{e.Far.Hint()}), room+e.View().Spendable
+	}
+	b := w.invoice(shop, room*97/100)
+	b.Hints = hints
+	b.begin(w.hub)
+	w.settle()
+	p := b.at(w.hub)
+	require.NotEqual(t, op.PaymentPending, p.Status)
+	openbugs.Expect(t, "brim-1", p.Status == op.PaymentSucceeded, "a payment that fits the channels is made", p.Failure)
+}

@@ -35,7 +35,7 @@ func (py *Payer) query(p *payment) *route.Query {
 	blocks := int64(p.Horizon) - int64(p.To.Expiry) - int64(max(py.margin(p), p.LeastSlack))
 	q := &route.Query{
 		Payee: p.To.Payee, Hints: p.To.Hints, Amount: due, FeeLimit: budget - due, MaxDelta: uint32(max(0, blocks)),
-		MaxParts: p.maxParts(), Failed: slices.Concat(p.Failed, p.hindered),
+		MaxParts: p.maxParts(), Failed: slices.Concat(p.Failed, p.hindered), Negotiable: p.Relay != nil,
 	}
 	for _, pt := range p.Parts {
 		q.InFlight = append(q.InFlight, pt.path())

@@ -71,6 +71,8 @@ type Query struct {
 	Hints [][]ln.Hop
 	// Amount is still to be delivered, and FeeLimit is for all the new paths together.
 	Amount, FeeLimit ln.Msat
+	// Negotiable says that a higher FeeLimit can be asked for, which is better than parts that are unlikely to arrive.
+	Negotiable bool
 	// MaxDelta limits each path's Delta.
 	MaxDelta uint32
 	// MaxParts is the most paths to return. Below 2 the amount is not split.

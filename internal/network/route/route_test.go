@@ -255,3 +255,14 @@ func TestTheFeeOfASplitIsEnoughAsItsLimit(t *testing.T) {
 	_, err = g.Find(q, now)
 	require.NoError(t, err)
 }
+
+func TestAFeeLimitThatNoHalvesFitIsMetByEmptyingOurChannel(t *testing.T) {
+	g := NewGraph(nodeID(us))
+	g.SetRoom(nodeID(1), 93e6)
+	g.SetRoom(nodeID(2), 5e9)
+	link(g, 2, 1, fee(100))
+	paths, err := g.Find(&Query{Payee: nodeID(1), Amount: 162e6, FeeLimit: 6900, MaxDelta: 1000, MaxParts: MaxParts}, now)
+	require.NoError(t, err)
+	require.Len(t, paths, 2)
+	require.Equal(t, []ln.Msat{93e6, 69e6}, []ln.Msat{paths[0].Amount, paths[1].Amount})
+}

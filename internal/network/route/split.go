@@ -2,6 +2,7 @@ package route
 
 import (
 	"slices"
+	"sort"
 	"sync"
 	"time"
 
@@ -33,6 +34,10 @@ func (g *Graph) Find(q *Query, now time.Time) ([]Path, error) {
 	if paths == nil && parts > 1 && q.Amount >= 2*MinPart { // Base fees and unequal routes cost a part more than its share.
 		s.open(g, q, secondsOf(now))
 		paths = s.plan(all, parts, true)
+	}
+	if paths == nil && parts > 1 && s.shortOfRoom && !q.Negotiable {
+		s.open(g, q, secondsOf(now))
+		paths = s.fillOwn(all, parts)
 	}
 	switch {
 	case paths != nil:
@@ -66,6 +71,40 @@ func (s *search) plan(left limits, parts int, lavish bool) (complete []Path) {
 		left.amount, left.fee = left.amount-best.Amount, left.fee-best.Fee()
 	}
 	return complete
+}
+
+// fillOwn is plan for a fee limit or a room that no halves fit. Each part but the last empties our channel to the cheapest route.
+func (s *search) fillOwn(left limits, parts int) (planned []Path) {
+	payee, known := s.find(s.payee)
+	for ; known && payee != self && parts > 1 && left.amount >= 2*MinPart; parts-- {
+		s.limits = limits{amount: max(MinPart, left.amount/ln.Msat(parts)), fee: left.fee, delta: left.delta}
+		c := s.run(payee, prices{failure: 1})
+		if c == nil || !s.grow(c, left.amount-MinPart) || c.Fee() > left.fee || s.isBarred(c.Path) {
+			return nil
+		}
+		s.reserve(c)
+		planned = append(planned, c.Path)
+		left.amount, left.fee = left.amount-c.Amount, left.fee-c.Fee()
+		if last := s.bestPath(left); last != nil {
+			return append(planned, last.Path)
+		}
+	}
+	return nil
+}
+
+// grow raises a part to what our channel can send, up to most. It reports whether the other channels may carry that.
+func (s *search) grow(c *candidate, most ln.Msat) bool {
+	fits := func(amount ln.Msat, onlyOurs bool) bool {
+		for l := range (Path{Hops: c.Hops, Amount: amount}).legs(s.payee) {
+			e := &s.edges(l)[c.edgeOf(l)]
+			if l.amount < amount || (l.hop == OwnHop || !onlyOurs) && l.amount > min(e.capacity, e.maxHTLC) {
+				return false
+			}
+		}
+		return true
+	}
+	c.Amount += ln.Msat(sort.Search(int(max(0, most-c.Amount)), func(more int) bool { return !fits(c.Amount+ln.Msat(more)+1, true) }))
+	return fits(c.Amount, false)
 }
 
 // nextPart searches for all that is left, then for a half, a quarter and so on, each with its share of the fee limit.

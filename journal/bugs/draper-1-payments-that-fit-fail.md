@@ -1,0 +1,21 @@
+# draper-1 to draper-3, and fuller-5: payments that fit their limit and their channels fail
+
+**Found by** the model that compared payments over random networks of real hubs with brute force. Another found fuller-5. No money was lost.
+
+| Bug | How it showed | Cause | Fix | Test |
+| --- | --- | --- | --- | --- |
+| draper-1 | A route of 0.9% got a final `no_route` at a limit of 1% | A hub names the price of its likeliest route, plus a quarter. The phone took that for the least that would do | It bids once with the named delta and all that it can pay (`payer/prices.go`) | `TestAPhoneBidsItsLimitWhenTheNamedPriceIsOverIt` |
+| draper-2 | Each try failed after 62 s | A relay halved a hint that its own channel could not complete, and named its price only when the payee gave the parts back | A relay leaves its channels to routing peers to the search | `TestARelaySendsNoHalvesThatItsOwnChannelCannotComplete` |
+| draper-2 | Every retry did the same | A price can come that late for other reasons too, and a retry forgot it | The phone keeps it in memory for the retry | `TestARetryBeginsAtAPriceThatCameTooLate` |
+| draper-3 | A hub could not pay a customer that had a second hub | A searched part named no channel, so its room was offered again, and then written off | Such a part names its channel | `TestAHubUsesWhatAPartHasLeftOfItsOwnChannel` |
+| The same model's lead | A hub failed at a limit 2% over the least fee | Its search cut only halves, quarters and so on | If those fail a payment of its own, it empties its channels to the cheapest routes (`route/split.go`) | `TestAFeeLimitThatNoHalvesFitIsMetByEmptyingOurChannel` |
+| fuller-5 | A pending payment showed a fee over its limit | That fee came from a plan with no limit | It is planned with the limit | `TestAPendingPaymentShowsTheFeeOfThePartsThatAreSent` |
+
+**Cost.** A last bid that succeeds pays the whole limit, and one that fails delays the answer by a try. We did not give a late price a new 60 s, since that would break the promise that no part starts later.
+
+A relay does not empty its channels in that way. It can name a price instead, and unlikely parts would wait a minute at the payee.
+
+## brim-1: remote channels that must be nearly filled
+
+This is open, and no cure was tried. The same random networks still show it. A hub does not know others' balances, and finds them by halving. So it can fail a payment that needs most of the room of several remote channels,
+such as 154,000 sat over two that can each send about 92,000. The failure is retryable, and takes a minute. `TestOpenBugAPaymentThatNearlyFillsRemoteChannelsFails` shows it.
