@@ -64,16 +64,17 @@ func (r *resolver) tellPaid() {
 			m.Point, _ = c.commits.LocalPoints()
 		}
 		for _, id := range m.Offered {
-			m.Ranks = append(m.Ranks, rankOf(c.commits.Find(false, id), c.commits.HTLCs()))
+			m.Ranks = append(m.Ranks, rankOf(c.commits.Find(false, id), r.frozen))
 		}
 		c.raise(&events.Tell{Message: m})
 	}
 }
 
-// rankOf counts our other offers of an offer's hash whose outputs follow its own, in the order of BOLT 3.
-func rankOf(h *commitments.HTLC, all []*commitments.HTLC) (rank uint16) {
-	for _, o := range all {
-		if !o.Incoming && o.Hash == h.Hash && cmp.Or(cmp.Compare(o.Amount.Sat(), h.Amount.Sat()), cmp.Compare(o.Expiry, h.Expiry), cmp.Compare(o.ID, h.ID)) > 0 {
+// rankOf counts our other offers of an offer's hash whose outputs follow its own in our commitment, in the order of BOLT 3.
+func rankOf(h *commitments.HTLC, s *onchain.Snapshot) (rank uint16) {
+	for _, i := range s.Ours.HTLCs {
+		o := &s.HTLCs[i]
+		if o.Offered && o.Hash == h.Hash && cmp.Or(cmp.Compare(o.Amount.Sat(), h.Amount.Sat()), cmp.Compare(o.Expiry, h.Expiry), cmp.Compare(o.ID, h.ID)) > 0 {
 			rank++
 		}
 	}

@@ -1,6 +1,7 @@
 package onchain
 
 import (
+	"bytes"
 	"math"
 	"slices"
 
@@ -37,18 +38,43 @@ func (o *OpenOffers) mayHold(s Source) bool {
 	return s.Channel == 0 || s.HTLC >= o.Next || slices.Contains(o.IDs, s.HTLC)
 }
 
-// paidFirst takes the outputs of one payment hash, and moves those that a payee's tag names to the front. A payout collects the first that fits.
-func (c *Closer) paidFirst(outputs []*output, preimage ln.Preimage) []*output {
-	var paid []*output
-	offers := &c.state.PeersOffers
-	for _, h := range c.state.PaidIncoming {
-		if i := slices.Index(offers.IDs, h.ID); h.Preimage == preimage && i >= 0 && i < len(offers.Ranks) && int(offers.Ranks[i]) < len(outputs) {
-			if o := outputs[len(outputs)-1-int(offers.Ranks[i])]; !slices.Contains(paid, o) {
-				paid = append(paid, o)
-			}
+// outputOf returns the unread output that the peer says is its offer with that id, or nil. In our commitment its signatures say so.
+func (c *Closer) outputOf(id uint64, hash ln.Hash) *output {
+	offers, script := &c.state.PeersOffers, c.marks(hash)[0]
+	var alike []*output
+	for i := range c.state.Outputs {
+		o := &c.state.Outputs[i]
+		if k := c.cosigned(o); k != nil && !k.Terms.Offered && k.ID == id {
+			return o
+		}
+		if u := c.unreadAt(o); u != nil && bytes.Equal(u.Script, script) {
+			alike = append(alike, o)
 		}
 	}
-	return append(paid, slices.DeleteFunc(outputs, func(o *output) bool { return slices.Contains(paid, o) })...)
+	if i := slices.Index(offers.IDs, id); i >= 0 && i < len(offers.Ranks) && int(offers.Ranks[i]) < len(alike) {
+		return alike[len(alike)-1-int(offers.Ranks[i])]
+	}
+	return nil
+}
+
+// ownFirst takes outputs of one payment hash, and returns them with that of the peer's offer at the front.
+func (c *Closer) ownFirst(outputs []*output, id uint64, hash ln.Hash) []*output {
+	if len(outputs) > 1 {
+		if i := slices.Index(outputs, c.outputOf(id, hash)); i > 0 {
+			return slices.Concat(outputs[i:i+1], outputs[:i], outputs[i+1:])
+		}
+	}
+	return outputs
+}
+
+// paidFirst does so for the offers that a payee's tag names. A payout collects the first that fits.
+func (c *Closer) paidFirst(outputs []*output, preimage ln.Preimage) []*output {
+	for _, h := range slices.Backward(c.state.PaidIncoming) {
+		if h.Preimage == preimage {
+			outputs = c.ownFirst(outputs, h.ID, preimage.Hash())
+		}
+	}
+	return outputs
 }
 
 // HearOfOffers keeps the first such word. The peer's HTLCs no longer change.

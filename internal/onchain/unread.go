@@ -206,7 +206,11 @@ func (t *turn) takeKnown(find func([]byte) []*output) {
 		if h.Offered && (!t.mayTimeOut(i) || t.needsOwnPayout(h) && t.superseded(h)) {
 			continue
 		}
-		for _, o := range find(t.state.Close.Keys.HTLCScript(h.terms(false))) {
+		outputs := find(t.state.Close.Keys.HTLCScript(h.terms(false)))
+		if !h.Offered && named == nil {
+			outputs = t.ownFirst(outputs, h.ID, h.Hash)
+		}
+		for _, o := range outputs {
 			if o == named || named == nil && t.unexplained(o) && o.Amount == h.Amount.Sat() {
 				o.Role, o.Terms, o.HTLC = roleHTLC, new(h.terms(false)), i
 				break

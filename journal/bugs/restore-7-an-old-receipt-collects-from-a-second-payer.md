@@ -35,4 +35,14 @@ An output's index would differ between a splice's candidates, and a rank does no
 **Cost.** 2 bytes for each offered HTLC in that message, which a restored hub stores. The hub needs format 8.
 
 **What remains.** A peer of another implementation or of 0.4.0 gives no ranks, and the commitment has the same bytes whichever payer has the first output. So no fix is possible there: `TestOpenBugAPeerThatGivesNoRanksHasTheWrongHTLCOfACloseCollected`.
-The same holds if the hub reads the close before the peer has spoken, since waiting could cost it the forward. Ranks can also be off if a third HTLC of that hash was not yet signed for, or in a commitment of the hub's own, whose scripts differ by expiry. Those two cases were not tried.
+The same holds if the hub reads the close before the peer has spoken, since waiting could cost it the forward.
+
+## Where the ranks were off
+
+| Case | Cause | Fix |
+| --- | --- | --- |
+| The close is the hub's own | Its scripts differ by expiry, so the outputs are in another order | The peer's signatures name each output's id, and come before the ranks |
+| A third HTLC of that hash was not yet signed for | The peer counted it | It counts only those in its commitment |
+| The backup has one of them | That took the first output of its amount, and the ranks were counted among the rest | It takes its own, and ranks count among all outputs of the script |
+
+One function now answers for all three (`outputOf`). `TestAReceiptCollectsItsOwnHTLCInAnyClose` has each, with three expiries. No stored or sent form changes.
