@@ -88,6 +88,9 @@ func (r *resolver) advance() (wake time.Time) {
 		r.closer.RecallPoints(*points)
 	}
 	r.hearRecalledOffers()
+	if signed := c.greeting.signed; signed != nil && r.needsTestimony() {
+		r.closer.RecallSigned(signed)
+	}
 	if !c.Settles {
 		r.closer.ExpectNoAcknowledgement()
 	}

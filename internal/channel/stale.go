@@ -31,9 +31,10 @@ type greeting struct {
 	heard, differs bool
 	// forLostState says that they fit a later state of ours. lnd would take our real ones for a lost revocation, and never close.
 	forLostState bool
-	// points and offers are from our backup with the peer.
+	// points, offers and signed are from our backup with the peer.
 	points *[2]curve.Point
 	offers []onchain.Testimony
+	signed *onchain.SignedCommitment
 }
 
 func (g *greeting) hear(err error) {

@@ -159,6 +159,20 @@ func (sw *Switch) PaidOut(p Payout, settled []byte) {
 	sw.deliver(sw.shardOf(hash[:]), (*lostClaim)(claim.stored()))
 }
 
+// SettledBefore takes a lost state's own word that it had settled an incoming HTLC.
+func (sw *Switch) SettledBefore(in onchain.Source, amount ln.Msat, preimage ln.Preimage) {
+	sw.PaidOut(Payout{Preimage: preimage, Amount: amount, From: in, Nonce: htlcID{Channel: in.Channel, ID: in.HTLC}.nonce()}, nil)
+}
+
+// repeats reports whether one of two payouts comes from SettledBefore, and the other is a payee's word on the same HTLC.
+func (f *lostForward) repeats(other *lostForward) bool {
+	if f.From != other.From || f.From.Channel == 0 {
+		return false
+	}
+	own := htlcID{Channel: f.From.Channel, ID: f.From.HTLC}.nonce()
+	return f.Nonce == own || other.Nonce == own
+}
+
 // SettledUnseen keeps the preimage of an incoming HTLC that an override has lost, or left not yet locked in, while the shard of the
 // outgoing one lost nothing. The HTLC is collected when the peer locks it in again, or when it is found in the channel's close.
 func (sw *Switch) SettledUnseen(channel ln.ShortID, id uint64, preimage ln.Preimage) {
@@ -218,6 +232,9 @@ func (sw *Switch) keepLostForward(f lostForward) {
 	for _, kept := range sw.lost.byHash[f.Preimage.Hash()] {
 		if f.Nonce != 0 && kept.Nonce == f.Nonce {
 			sw.hearChoice(kept, &f)
+			return
+		}
+		if f.repeats(kept) {
 			return
 		}
 	}

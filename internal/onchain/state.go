@@ -82,6 +82,8 @@ type state struct {
 	NewerMute bool `cbor:"25,keyasint,omitzero"`
 	// RecalledPoints are the Closer's, from format 8 on.
 	RecalledPoints [2]curve.Point `cbor:"44,keyasint,omitzero"`
+	// RecalledSigned is set by RecallSigned.
+	RecalledSigned SignedCommitment `cbor:"45,keyasint,omitzero"`
 	// PaidOut has the peer's claims of offered HTLCs in such a commitment. The first ToldPaidOut have been dealt with.
 	PaidOut     []PaidOut `cbor:"26,keyasint,omitempty"`
 	ToldPaidOut int       `cbor:"27,keyasint,omitzero"`

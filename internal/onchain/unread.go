@@ -128,6 +128,7 @@ func (t *turn) readUnread() {
 		forwards = t.cfg.LostForwards()
 	}
 	if !t.tried {
+		t.placeRecalled()
 		t.triedForwards = 0
 	}
 	if t.tried && t.triedForwards == len(forwards) {

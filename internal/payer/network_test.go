@@ -48,6 +48,8 @@ type setup struct {
 	hub, phone rig.Options
 	// windowed gives the routing peers the claim window.
 	windowed bool
+	// keepers has them offer peer storage, and no extension of ours.
+	keepers bool
 }
 
 // finder is the real search, unless a test has it lie or hold its answers back.
@@ -82,6 +84,9 @@ func newNetwork(t *testing.T, s setup) *network {
 	w.payee = w.Node("payee", outside)
 	if s.windowed {
 		outside.Features = lnwire.Offered()
+	}
+	if s.keepers {
+		outside.Features = rig.Standard().Offer(lnwire.ProvideStorage)
 	}
 	phone, peers := w.Node("phone", s.phone), []*rig.Node(nil)
 	for i := 0; len(peers) < 2; i++ {

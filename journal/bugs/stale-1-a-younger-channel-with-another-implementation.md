@@ -19,4 +19,8 @@ It has none once that peer has 16 channels with points in it. That costs about 7
 See `TestARestoredNodeTakesBackItsCancelledPaymentByItsBackupWithThePeer` and `TestARestoredNodeLeavesItsPayeeAPaymentThatItsBackupWithThePeerHas`. It was not run against Core Lightning, and a keeper may be a minute behind.
 The first of those tests passed at first with no fix, because its payee had refused the payment.
 
-Such a peer could also keep its signatures for our commitment, and that was not tried. It would seldom help, since a node mostly closes because its peer is away.
+**Our own later commitment is fixed** for such a peer too. The backup has that commitment's HTLCs and the peer's signatures (`channel/ownsigs.go`). A restored node stores them, and checks them as it would a spliced peer's.
+See `TestARestoredNodeTimesOutTheHTLCsOfItsOwnCommitmentByItsBackupWithThePeer` and `TestARestoredHubCollectsOnItsOwnCommitmentThoughTheKeeperLeavesBeforeItIsMined`.
+
+That covers a commitment on the locked funding with up to 16 HTLCs, in the four channels with that peer that changed last, while the backup is under 32 KB. The peer must have got the last backup, and must come back with it.
+It costs about 130 bytes for each HTLC in each `peer_storage`, and one more of those for each commitment that we receive. All 966 HTLCs of a full channel would not fit in the message.

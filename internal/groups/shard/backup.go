@@ -17,6 +17,8 @@ type peerStorage struct {
 	*host
 	// learnOfLost is shown the channels in each backup that a peer gives back.
 	learnOfLost func(*remote, []onchain.Backup)
+	// recallUntold follows it.
+	recallUntold func(*remote)
 	// deferred and repeating hold the peers whose blobs need a look at each block.
 	deferred, repeating []*remote
 }
@@ -51,6 +53,7 @@ type custody struct {
 	held   []onchain.Backup
 	points []peerPoints
 	hints  []keyHint
+	untold []untold
 	// repeatAt, if set, is the height from which held is to be sent again.
 	repeatAt int32
 }
@@ -179,6 +182,7 @@ func (s *peerStorage) retrieved(r *remote, blob []byte) {
 	}
 	s.learnOfLost(r, r.custody.held)
 	s.recallPoints(r)
+	s.recallUntold(r)
 }
 
 // backUp has the peer hold a channel's backup. It only ever adds to what the peer has given back, so a
@@ -202,9 +206,9 @@ func (s *peerStorage) backUp(e *entry) {
 		}
 	}
 	if added && r.conn.Init.Has(lnwire.ProvideStorage) {
-		r.custody = custody{known: true, held: r.trimBackups(held), points: r.custody.points, hints: r.custody.hints}
+		r.custody = custody{known: true, held: r.trimBackups(held), points: r.custody.points, hints: r.custody.hints, untold: r.custody.untold}
 		if len(held) > maxBackups/2 {
-			r.custody.points, r.custody.hints = nil, nil
+			r.custody.points, r.custody.hints, r.custody.untold = nil, nil, nil
 		}
 		blob := s.sealBackups(r)
 		r.conn.Out = append(r.conn.Out, &lnwire.PeerStorage{Blob: blob})

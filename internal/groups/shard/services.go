@@ -17,6 +17,7 @@ type sideJobs struct {
 	waker      waker
 	waitlist   waitlist
 	storage    peerStorage
+	untold     untoldPreimages
 	dialer     dialer
 	survey     survey
 	inputs     inputChecker
@@ -48,7 +49,8 @@ func (s *shard) makeServices() {
 		strangers:  strangers{host: h, reviewOrders: func() { s.seller.Review() }},
 		waker:      waker{host: h, liveness: &s.liveness},
 		waitlist:   waitlist{host: h},
-		storage:    peerStorage{host: h, learnOfLost: s.lost.learnOfLost},
+		storage:    peerStorage{host: h, learnOfLost: s.lost.learnOfLost, recallUntold: s.untold.recall},
+		untold:     untoldPreimages{host: h, lost: &s.lost, storage: &s.storage},
 		dialer:     dialer{host: h, named: s.lost.claimFrom, hangUp: s.hangUp},
 		survey:     survey{host: h},
 		inputs:     inputChecker{host: h},
@@ -74,6 +76,7 @@ func (s *shard) startServices(old bool) {
 	r := &s.services
 	s.strangers.start(r)
 	s.storage.start(r)
+	s.untold.start(r)
 	s.parking.start(r, func(choices []*entry, o htlc.Offer) bool { return old && s.doubtParked(choices, o) })
 	s.repayments.start(r)
 	r.OnBlock(closeCosts{&s.host}.block)
