@@ -8,7 +8,7 @@ not kept current; [the manual](../README.md#manual) is.
 | Start here | [What we measure](main-job.md), [the baseline commit](baseline.md), [what found the bugs](what-found-the-bugs.md), [what the fixes cost](cost-of-the-fixes.md), [comparing releases](release-comparisons.md) |
 | Bugs | [One file for each](bugs/README.md), [reading every method](reading-every-method.md), [the brief's promises](promises.md) |
 | Protocol | [Settlements](settlement-protocol.md), [a channel's state](channel-state.md), [forwarding](forwarding.md), [a change of fees](policy-changes.md), [public channels](public-channels.md), [gossip](gossip.md), [the route search](route-search.md), [the chain and the wallet](chain.md), [closing](onchain.md), [caveats that were wrong answers](caveats.md), [paying anyone](trampoline.md) |
-| Money on chain | [Agreeing after a close](agreeing.md), [a phone with no coin](no-coin.md), [only the seed](only-the-seed.md), [seeing the chain](seeing-the-chain.md), [signet and mainnet](networks.md), [deadlines after a gap](deadlines-after-a-gap.md), [nonces](nonces.md), [the wallet's coins](coins.md), [the coin of a claim that was given up](coins-of-given-up-claims.md), [recalling coins from pinned closes](recalling-coins.md), [spending scarce coins](scarce-coins.md), [when one shard goes back](one-shard-goes-back.md), [the claim window](claim-window.md), [one limit for strangers](stranger-limit.md), [one model of fee risk](fee-risk.md) |
+| Money on chain | [Agreeing after a close](agreeing.md), [a phone with no coin](no-coin.md), [only the seed](only-the-seed.md), [seeing the chain](seeing-the-chain.md), [signet and mainnet](networks.md), [deadlines after a gap](deadlines-after-a-gap.md), [nonces](nonces.md), [the wallet's coins](coins.md), [the coin of a claim that was given up](coins-of-given-up-claims.md), [recalling coins from pinned closes](recalling-coins.md), [spending scarce coins](scarce-coins.md), [planning a phone's coins](planning-coins.md), [when one shard goes back](one-shard-goes-back.md), [the claim window](claim-window.md), [one limit for strangers](stranger-limit.md), [one model of fee risk](fee-risk.md) |
 | Phones | [Open duties](open-duties.md), [evidence for fees](evidence-for-fees.md), [connected is not awake](awake.md), [members that sleep](sleeping-members.md), [which splices to accept](splice-admission.md), [updates that cross](crossing-updates.md), [a first payment](first-payment.md), [its price](prices.md), [resizing on arrival](resize-on-arrival.md), [many payouts in one splice](payouts.md), [deposits](deposits.md), [starting offline](starting-offline.md), [the light phone](light-phone.md) |
 | The channel's code | [What it stores](what-a-channel-stores.md), [a splice as one value](splice-value.md), [words and types](words-and-types.md), [one onion for a forward](one-onion.md), [what is kept to punish](penalty-history.md), [the shard's table and services](shard-table.md), [offline channels on disk](offline-channels.md), [a channel's parts and phases](channel-parts.md) |
 | Cluster | [Storage](storage.md), [its versions](versioned-storage.md), [restarting on an old disk](restart-rule.md), [the freshness mark](freshness-mark.md), [recovery from a stale disk](recovery.md), [lost payouts](lost-payouts.md), [attempt tokens](attempt-tokens.md), [changing machines](membership.md), [the front door](front-door.md), [silent machines](silent-machines.md), [busy workers](busy-workers.md), [overload](overload.md), [one down and another restarts](one-down-another-restarts.md), [more replicas and zones](replicas-and-the-fence.md), [hung disks](hung-disks.md), [missing data](missing-data.md), [upgrades](upgrades.md), [rolling upgrades](rolling-upgrades.md), [backups](backups.md), [our own Raft](own-raft.md), [quick failover](quick-failover.md), [slow machines](slow-machines.md), [faults at full size](faults-at-full-size.md), [rationing](rationing.md), [admission control](admission.md), [planned handovers](planned-handovers.md), [many shards](many-shards.md), [founding groups and routing](founding-groups.md), [when to split](when-to-split.md), [what a slot owns](slots.md), [moving slots](moving-slots.md) |

@@ -78,13 +78,22 @@ func (c *Channel) Share(all *onchain.Sharers) {
 	weight, coins := risk.Close{Outputs: len(c.commits.HTLCs())}.PackageWeight(), c.Backing.Worth
 	if r := c.resolver(); r != nil {
 		if coins += r.closer.Coins(); r.closer.ClosedAs() != onchain.Unspent {
-			weight, claims = 0, r.closer.ShareClaims(all, c.env.Height)
+			weight, claims = 0, r.closer.Claims()
 		}
 	}
 	if claims > 0 {
 		all.Weight += weight + onchain.ClaimsWeight(claims)
 		all.Coins += coins
 	}
+}
+
+// Party returns the channel's close for onchain.Allot, if it has one.
+func Party(c *Channel) (party onchain.Party, closing bool) {
+	r := c.resolver()
+	if r == nil || c.Closed() {
+		return party, false
+	}
+	return onchain.Party{Closer: r.closer, View: r.market()}, true
 }
 
 func (c *Channel) sharers() (others onchain.Sharers) {

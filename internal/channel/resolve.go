@@ -77,6 +77,16 @@ func (r *resolver) save() {
 // serversGrace is how long after a start a claim waits for all of a light phone's servers, before it spends a coin.
 const serversGrace = 6 * time.Second
 
+// market is the part of the Closer's View that prices its transactions.
+func (r *resolver) market() onchain.View {
+	env := r.c.env
+	return onchain.View{
+		Height: env.Height, Tip: env.Tip, Announced: env.Announced, FeeRate: env.Seconded(), Dearest: env.Dearest, Caveats: env.Caveats,
+		Now: env.Now, JustStarted: env.Now.Sub(env.Began).Abs() < serversGrace, Void: r.c.Opening.void(), Held: r.heldIDs(),
+		KeepsReserve: env.KeepsReserve, Stays: env.Stays, MaySleep: env.Unreserved(),
+	}
+}
+
 // advance carries out what the Closer decides.
 func (r *resolver) advance() (wake time.Time) {
 	c := r.c
@@ -100,14 +110,12 @@ func (r *resolver) advance() (wake time.Time) {
 	if r.unquoted = r.awaitsQuote(); r.unquoted {
 		wake = group.Sooner(wake, c.env.Began.Add(base.QuoteWait))
 	}
-	justStarted := c.env.Now.Sub(c.env.Began).Abs() < serversGrace
-	act := r.closer.Act(onchain.View{
-		Height: c.env.Height, Tip: c.env.Tip, Announced: c.env.Announced, FeeRate: c.env.Seconded(), Dearest: c.env.Dearest, Caveats: c.env.Caveats, Sharers: c.sharers(), Now: c.env.Now,
-		Hold: r.holding(), Unseen: r.unseen(), Void: c.Opening.void(), KeepsReserve: c.env.KeepsReserve, SharesFunding: c.Splicer.Kind() == splicing.AsHub, Stays: c.env.Stays,
-		Held: r.heldIDs(), MaySleep: c.env.Unreserved(), Standby: r.standby(), Identified: c.ID != (ln.ChannelID{}),
-		Stale: r.lostRecords(), Arriving: r.arrivingIDs(), ExpiryDelta: c.env.Policy.ExpiryDelta, Tagged: TaggedAlias(c), JustStarted: justStarted,
-	})
-	if justStarted && r.closer.AwaitsServer() {
+	v := r.market()
+	v.Hold, v.Unseen, v.Standby, v.Sharers = r.holding(), r.unseen(), r.standby(), c.sharers()
+	v.SharesFunding, v.Identified = c.Splicer.Kind() == splicing.AsHub, c.ID != (ln.ChannelID{})
+	v.Stale, v.Arriving, v.ExpiryDelta, v.Tagged = r.lostRecords(), r.arrivingIDs(), c.env.Policy.ExpiryDelta, TaggedAlias(c)
+	act := r.closer.Act(v)
+	if v.JustStarted && r.closer.AwaitsServer() {
 		wake = group.Sooner(wake, c.env.Began.Add(serversGrace))
 	}
 	if act.Look {

@@ -22,6 +22,7 @@ func (c *Channel) Granted(g *letters.Grant) {
 	}
 	if g.Claims {
 		c.resolver().closer.Grant(g.Coins, c.env.Height)
+		c.resolver().closer.Contest(g.Contested)
 		return
 	}
 	c.Purse.Take(g)

@@ -27,11 +27,7 @@ func (t *turn) claimHTLCs(p purse, spends []spend) (kept []spend) {
 	if spends[0].deadline-t.Height <= lastBlocks && t.state.Bids[q.id].Claims != len(spends) {
 		delete(t.offered, q.id)
 	}
-	if t.yieldsToLarger(q) {
-		t.keepPurses(t.inUse...)
-		return nil
-	}
-	if !t.borrows(q) || t.offered[q.id] {
+	if !t.borrows(q) || t.offered[q.id] || t.sitsOut(q) {
 		return nil
 	}
 	ranked := t.rank(spends, t.shown(q))
@@ -140,13 +136,11 @@ func (t *turn) largestPart(whole quote, ranked []spend, f funds) (part quote, fo
 	}
 	rate = max(rate, t.shown(whole))
 	q, replaces := t.quoteBatch(whole.id.Purse, nil), false
-	var saved ln.Sat
 	for _, s := range ranked {
 		t.addToBatch(&q, s)
-		saved += s.Amount
 		f := f
 		if t.doubted() > 0 {
-			f = q.strongest(f, t.state.Bids[q.id])
+			f = t.strongest(q, f)
 		}
 		coins := len(f.coins)
 		next, weight, last := q, q.weightWith(coins), t.replaced(q)
@@ -154,7 +148,8 @@ func (t *turn) largestPart(whole quote, ranked []spend, f funds) (part quote, fo
 		if last.Weight == weight && last.Fee >= rate.Fee(weight) {
 			least = last.Fee // the same transaction will do
 		}
-		next.limit = max(q.limit, min(least, saved)) // to outbid a larger batch can take over half of a smaller one
+		least = max(least, t.floor(q, f.coins))
+		next.limit = max(q.limit, min(least, q.value)) // to outbid a larger batch can take over half of a smaller one
 		most := min(next.limit, f.available-q.headroom(coins))
 		pays := rate.Fee(weight) <= most || q.claims == 1 && t.FeeRate.Fee(weight) <= most
 		switch {

@@ -21,8 +21,6 @@ type spend struct {
 
 // claim offers a transaction for every output that the next block could give us.
 func (t *turn) claim() {
-	var presigned []spend
-	var priced []purse // of those that the market has priced out, perhaps only for a moment
 	for _, o := range t.unspent() {
 		p := t.path(o)
 		if p == nil {
@@ -37,11 +35,6 @@ func (t *turn) claim() {
 		case t.Height < p.from(o):
 		case t.Height >= t.abandonAt(o, p): // the close may be forgotten before a claim is mined
 		case p.presigned:
-			if t.worthSpending(spend{o, p}) || o.Terms.Fee > 0 {
-				presigned = append(presigned, spend{o, p})
-			} else {
-				priced = append(priced, t.purseFor(spend{o, p}))
-			}
 		case t.onlyReveals(spend{o, p}, min(feebump.ClaimBudget(o.Amount), o.Amount-bolt3.DustLimit(t.snap.Sweep))):
 		case t.onlyContests(spend{o, p}):
 		case t.mustLook(spend{o, p}):
@@ -51,23 +44,7 @@ func (t *turn) claim() {
 		}
 	}
 
-	// The most urgent get the first choice of coins.
-	slices.SortStableFunc(presigned, func(a, b spend) int {
-		return cmp.Or(cmp.Compare(a.deadline, b.deadline), cmp.Compare(a.lockTime, b.lockTime), cmp.Compare(t.purseFor(a).Use, t.purseFor(b).Use))
-	})
-	var purses []purse
-	batches := map[purse][]spend{}
-	for _, s := range presigned {
-		p := t.purseFor(s)
-		if batches[p] == nil {
-			purses = append(purses, p)
-		}
-		batches[p] = append(batches[p], s)
-	}
-	if !t.KeepsReserve { // no more coins may come, so the most valuable do
-		best := func(p purse) spend { return slices.MinFunc(batches[p], t.byValue) }
-		slices.SortStableFunc(purses, func(a, b purse) int { return t.byValue(best(a), best(b)) })
-	}
+	purses, batches, priced := t.batches()
 	kept := slices.Concat(purses, priced)
 	t.keepPurses(kept...)
 	var unpaid []spend
@@ -87,6 +64,38 @@ func (t *turn) claim() {
 		t.claimWithAnchor(slices.MaxFunc(unpaid, func(a, b spend) int { return cmp.Compare(a.Amount, b.Amount) }))
 	}
 	t.forgetBids(func(p purse) bool { return p.Use != forAnchor && !slices.Contains(kept, p) })
+}
+
+// batches sorts the HTLC transactions that the next block could take into purses. priced has the purses of those that the market
+// has priced out, perhaps only for a moment.
+func (t *turn) batches() (purses []purse, batches map[purse][]spend, priced []purse) {
+	var presigned []spend
+	for _, o := range t.unspent() {
+		switch p := t.path(o); {
+		case p == nil || !p.presigned || t.Height < p.from(o) || t.Height >= t.abandonAt(o, p):
+		case t.worthSpending(spend{o, p}) || o.Terms.Fee > 0:
+			presigned = append(presigned, spend{o, p})
+		default:
+			priced = append(priced, t.purseFor(spend{o, p}))
+		}
+	}
+	// The most urgent get the first choice of coins.
+	slices.SortStableFunc(presigned, func(a, b spend) int {
+		return cmp.Or(cmp.Compare(a.deadline, b.deadline), cmp.Compare(a.lockTime, b.lockTime), cmp.Compare(t.purseFor(a).Use, t.purseFor(b).Use))
+	})
+	batches = map[purse][]spend{}
+	for _, s := range presigned {
+		p := t.purseFor(s)
+		if batches[p] == nil {
+			purses = append(purses, p)
+		}
+		batches[p] = append(batches[p], s)
+	}
+	if !t.KeepsReserve { // no more coins may come, so the most valuable do
+		best := func(p purse) spend { return slices.MinFunc(batches[p], t.byValue) }
+		slices.SortStableFunc(purses, func(a, b purse) int { return t.byValue(best(a), best(b)) })
+	}
+	return purses, batches, priced
 }
 
 // unspent lists the outputs to claim. A phone's run may end before all have been sent, so its largest come first.

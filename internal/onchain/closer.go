@@ -69,6 +69,8 @@ type Closer struct {
 	// dearestAt is the first doubted estimate since then.
 	offered             map[claimID]bool
 	pricedAt, dearestAt ln.FeeRate
+	// cappedAt is the ceiling that has held a bid down since then, while no estimate was seconded.
+	cappedAt ln.FeeRate
 	// askedOnWord is the rate of the last Needs that rested on a lone estimate. asksAgain says that their answers are out of date.
 	askedOnWord ln.FeeRate
 	asksAgain   bool
@@ -105,6 +107,7 @@ type Closer struct {
 	// reported is the last Result.Stall, and recalled says that the wallet wants its coins.
 	reported wallet.Stall
 	recalled bool
+	allotment
 }
 
 // New starts a Closer, or resumes one from its last Result.State. It must then be given every block
@@ -112,7 +115,7 @@ type Closer struct {
 // may be repeated. The Closer keeps snapshot, and changes only one that was Found.
 func New(cfg Config, snapshot *Snapshot, saved []byte) *Closer {
 	c := &Closer{cfg: cfg, snap: snapshot, saved: saved, drafts: map[draftID]*draft{}, offered: map[claimID]bool{}, parked: map[int]*wire.MsgTx{}}
-	c.neighbours, c.penalizedAt = map[wire.OutPoint]bool{}, map[wire.OutPoint]int32{}
+	c.neighbours, c.penalizedAt, c.takes = map[wire.OutPoint]bool{}, map[wire.OutPoint]int32{}, map[wallet.Coin]int{}
 	c.secrets = cfg.Ring.Channel(snapshot.Peer, snapshot.Salt, snapshot.PaymentKey)
 	payment := snapshot.Us.Payment
 	if len(snapshot.Fundings) == 0 {

@@ -8,6 +8,7 @@ import (
 	"harborlane.example/spliced/internal/bolt3"
 	"harborlane.example/spliced/internal/chain"
 	"harborlane.example/spliced/internal/feebump"
+	"harborlane.example/spliced/internal/format"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/risk"
 	"harborlane.example/spliced/internal/wallet"
@@ -54,6 +55,8 @@ type heldCoin struct {
 	// UsedAt is when its purse could last pay the market. Tries counts those blocks, while that was not pressing.
 	UsedAt int32 `cbor:"7,keyasint,omitzero"`
 	Tries  int32 `cbor:"8,keyasint,omitzero"`
+	// Rival is another purse's transaction that spends it, until one of this purse has outbid that. It came with format 8.
+	Rival *wallet.Rival `cbor:"9,keyasint,omitzero"`
 }
 
 // shortage is what a purse lacks.
@@ -70,6 +73,17 @@ func (c *Closer) Grant(coins []wallet.Coin, height int32) {
 	}
 	for _, coin := range coins {
 		c.Take(coin)
+	}
+}
+
+// Contest notes the transactions that the wallet has named with the coins of a Grant.
+func (c *Closer) Contest(coins []wallet.Returned) {
+	for _, r := range coins {
+		for i := range c.state.Coins {
+			if held := &c.state.Coins[i]; held.Coin == r.Coin {
+				held.Rival = r.Rival
+			}
+		}
 	}
 }
 
@@ -95,14 +109,45 @@ func (c *Closer) CoinSpent(coin wire.OutPoint, height int32) {
 	}
 }
 
-// noteSigning remembers that a purse's coins are being signed into tx.
-func (t *turn) noteSigning(p purse, tx *wire.MsgTx) {
+// noteSigning remembers that coins are being signed into tx, and whether that outbids their rivals.
+func (t *turn) noteSigning(coins []wallet.Coin, tx *wire.MsgTx, outbids bool) {
 	first := tx.TxIn[0].PreviousOutPoint
 	for i := range t.state.Coins {
-		if held := &t.state.Coins[i]; held.Purse == p && held.SpentAt == 0 && !slices.Contains(held.Beside, first) {
+		held := &t.state.Coins[i]
+		if held.SpentAt != 0 || !slices.Contains(coins, held.Coin) {
+			continue
+		}
+		if !slices.Contains(held.Beside, first) {
 			held.Beside = append(held.Beside, first)
 		}
+		if outbids {
+			held.Rival = nil
+		}
 	}
+}
+
+// floor is the least fee with which a transaction replaces the rivals of its coins, or zero if they have none.
+func (t *turn) floor(q quote, coins []wallet.Coin) ln.Sat {
+	var all rivals
+	for _, held := range t.state.Coins {
+		if q.claims > 0 && slices.Contains(coins, held.Coin) {
+			all = all.with(held.Rival)
+		}
+	}
+	tx := q.tx(q.weightWith(len(coins)))
+	tx.Replaces = t.replaced(q)
+	return all.floor(tx)
+}
+
+// outbidding returns the quote of a transaction that must pay that floor. It may take all that the transaction recovers, now and when it is sent again.
+func (t *turn) outbidding(q quote, coins []wallet.Coin) quote {
+	if floor := t.floor(q, coins); floor <= q.value {
+		q.floor, q.limit = floor, max(q.limit, floor)
+	}
+	if last := t.state.Bids[q.id]; t.MaySleep && q.claims > 0 && last.Claims == q.claims {
+		q.limit = max(q.limit, min(last.Fee, q.value))
+	}
+	return q
 }
 
 func (t *turn) final(at int32) bool { return chain.Depth(at, t.Height) >= chain.FinalDepth }
@@ -112,10 +157,6 @@ func (t *turn) final(at int32) bool { return chain.Depth(at, t.Height) >= chain.
 func (t *turn) fund(tx *wire.MsgTx, q quote, surplus ln.Sat) *bolt3.Hasher {
 	if b := t.raise(q, q.weightWith(1)); q.parentPays(b) {
 		t.state.Bids[q.id] = b
-		return nil
-	}
-	if t.yields(q) {
-		t.keepPurses()
 		return nil
 	}
 	if !t.borrows(q) || t.offered[q.id] {
@@ -163,7 +204,7 @@ func (t *turn) mayBid(q quote, f funds) ln.Sat {
 // pay is the part of fund that follows gather.
 func (t *turn) pay(tx *wire.MsgTx, q quote, f funds) *bolt3.Hasher {
 	if t.doubted() > 0 && !f.enough {
-		f = q.strongest(f, t.state.Bids[q.id])
+		f = t.strongest(q, f)
 	}
 	coins, total := f.coins, f.available+bolt3.DustLimit(t.snap.Sweep)
 	// Coins that cannot match the prepaid claims would only keep those out of the mempool.
@@ -173,15 +214,19 @@ func (t *turn) pay(tx *wire.MsgTx, q quote, f funds) *bolt3.Hasher {
 	if t.holdsBack(q, f) {
 		return nil
 	}
+	q = t.outbidding(q, coins)
 	q.credit, q.ceiling = q.creditWithin(f), t.ceiling(q, f)
 	next := t.nextBid(q, q.weightWith(len(coins)), t.mayBid(q, f))
 	if next.Fee == 0 || q.parentPays(t.raise(q, next.Weight)) {
 		return nil
 	}
+	if t.Caveats.Unseconded && next.Rate == q.ceiling {
+		t.cappedAt = next.Rate
+	}
 	// When short, we offer what we have, and improve on it as soon as more coins come.
 	t.state.Bids[q.id], t.offered[q.id] = next, f.enough
 
-	t.noteSigning(q.id.Purse, tx)
+	t.noteSigning(coins, tx, q.floor > 0 && next.Fee >= q.floor)
 	first := len(tx.TxIn)
 	for _, coin := range coins {
 		tx.AddTxIn(&wire.TxIn{PreviousOutPoint: coin.OutPoint, Sequence: replaceable})
@@ -218,6 +263,7 @@ func (t *turn) gather(q quote, surplus ln.Sat) funds {
 		}
 	}
 	for {
+		q := t.outbidding(q, coins)
 		next := t.nextBid(q, q.weightWith(max(1, len(coins))), q.limit)
 		available := t.usable(q, max(1, len(coins)), total)
 		paysMarket := len(coins) > 0 && available >= max(t.marketFee(q, q.weightWith(len(coins))), q.prepaid)
@@ -243,6 +289,9 @@ func (t *turn) gather(q quote, surplus ln.Sat) funds {
 				need.Budget, need.Least = q.limit, max(1, t.leastFee(q, len(coins))-total)
 				if t.doubted() > 0 { // It can then drop the coins that it has.
 					need.Least = min(need.Least, max(1, t.leastFee(q, 0)))
+				}
+				if q.claims > 0 { // Allot may add the coins of other closes.
+					need.Least = max(1, need.Least-t.Sharers.Coins)
 				}
 			} else if t.doubted() > 0 || t.canWait(q) { // Any coin may lift it to the true market, or lift its ceiling.
 				need.Least = 1
@@ -271,8 +320,13 @@ func (t *turn) leastFee(q quote, coins int) ln.Sat {
 // need asks for no more coins than the limit can carry at the market's rate.
 func (t *turn) need(q quote, next bid, lacks ln.Sat) wallet.Need {
 	n := wallet.Need{Amount: lacks, FeeRate: min(next.Rate, next.paid().Rate()), MaxCoins: 1, ForClose: true, Pressing: q.pressing || q.racing}
-	n.Pressing = n.Pressing || q.claims > 0 && t.Sharers.Weight > 0 // It may then have a coin that one of them has yielded.
-	if t.doubted() > 0 {                                            // At a liar's rate, a coin could seem worth less than its own fee.
+	if t.MaySleep && format.Active() >= 8 {
+		n.Recalls = q.id.Purse.Use == forAnchor && q.lastRun
+		if q.id.Purse.Use == forSuccesses {
+			n.Outbids = &wallet.Rival{Fee: q.value, Weight: q.weightWith(1)}
+		}
+	}
+	if t.doubted() > 0 { // At a liar's rate, a coin could seem worth less than its own fee.
 		n.FeeRate = min(n.FeeRate, t.FeeRate)
 	}
 	for n.MaxCoins < maxCoinsPerNeed && t.marketFee(q, q.weightWith(n.MaxCoins+1)) <= q.limit {
@@ -318,10 +372,10 @@ func (t *turn) denied(p purse) bool {
 		slices.ContainsFunc(t.shortages, func(short shortage) bool { return short.purse == p })
 }
 
-// Coins is what the wallet has lent to this close, and no block has spent.
+// Coins is what the wallet has lent to this close, and no block has spent, less what Allot has promised to another.
 func (c *Closer) Coins() (sum ln.Sat) {
 	for _, held := range c.state.Coins {
-		if held.SpentAt == 0 {
+		if held.SpentAt == 0 && !c.isPromised(held.Coin) {
 			sum += held.Coin.Amount
 		}
 	}

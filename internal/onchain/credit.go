@@ -74,6 +74,9 @@ func (v View) doubted() ln.FeeRate {
 	return 0
 }
 
+// dear is the highest that the market may be.
+func (v View) dear() ln.FeeRate { return max(v.FeeRate, v.doubted()) }
+
 // seconded is the rate that rests on more than one server's word, or zero.
 func (v View) seconded() ln.FeeRate {
 	if v.Caveats.Unseconded {
@@ -111,7 +114,8 @@ func (q *quote) creditWithin(f funds) ln.Sat {
 
 // strongest leaves out the coins that lower the rate which the rest can pay. They were lent at the lower estimate, at which they were of use.
 // It keeps enough of them to replace the last bid.
-func (q *quote) strongest(f funds, last bid) funds {
+func (t *turn) strongest(q quote, f funds) funds {
+	last := t.state.Bids[q.id]
 	reach := func(coins int, available ln.Sat) ln.FeeRate { return q.tx(q.weightWith(coins)).Reaches(available) }
 	f.coins = slices.SortedStableFunc(slices.Values(f.coins), func(a, b wallet.Coin) int { return cmp.Compare(b.Amount, a.Amount) })
 	for n := len(f.coins); n > 1 && reach(n-1, f.available-f.coins[n-1].Amount) > reach(n, f.available); n-- {
@@ -119,7 +123,7 @@ func (q *quote) strongest(f funds, last bid) funds {
 		if last.Claims != q.claims {
 			least = last.paid().Outbid(q.weightWith(n - 1))
 		}
-		if last.Claims > 0 && f.available-f.coins[n-1].Amount < least {
+		if left := f.available - f.coins[n-1].Amount; last.Claims > 0 && left < least || left < t.floor(q, f.coins[:n-1]) {
 			break
 		}
 		f.coins, f.available = f.coins[:n-1], f.available-f.coins[n-1].Amount
@@ -134,7 +138,7 @@ func withMargin(rate ln.FeeRate) ln.FeeRate { return 5 * rate / 4 }
 // It also has the wallet asked again, which may have refused coins at a false rate.
 func (c *Closer) BidAgain(v View) bool {
 	switch {
-	case v.FeeRate >= withMargin(c.pricedAt) || v.doubted() > withMargin(c.dearestAt):
+	case v.FeeRate >= withMargin(c.pricedAt) || v.doubted() > withMargin(c.dearestAt) || c.cappedAt > 0 && v.seconded() > c.cappedAt:
 		c.offerAgain()
 	case c.awaitsServer && !v.unheard():
 	case cmp.Or(c.askedOnWord, v.FeeRate) == v.FeeRate:
@@ -146,7 +150,7 @@ func (c *Closer) BidAgain(v View) bool {
 
 func (c *Closer) offerAgain() {
 	clear(c.offered)
-	c.pricedAt, c.dearestAt = 0, 0
+	c.pricedAt, c.dearestAt, c.cappedAt = 0, 0, 0
 }
 
 func (c *Closer) notePrices(v View) {

@@ -47,6 +47,8 @@ type quote struct {
 	id     claimID
 	weight ln.Weight // without wallet coins
 	claims int
+	// value is all that it recovers, and floor the least fee that replaces the rivals of its coins.
+	value, floor ln.Sat
 	// limit is the budget of all that it recovers. due is how much of that the deadlines call for.
 	limit, due ln.Sat
 	// wanted is what would be due besides, for HTLCs that a delay cannot lose.
@@ -85,6 +87,7 @@ type quote struct {
 // add counts an amount at stake.
 func (q *quote) add(amount ln.Sat, deadline, height int32) {
 	q.deadline = min(cmp.Or(q.deadline, noDeadline), deadline)
+	q.value += amount
 	q.limit += feebump.ClaimBudget(amount)
 	q.due += feebump.Due(amount, deadline, height)
 	q.pressing = q.pressing || deadline <= height+pressingAhead && deadline >= height-pressingAfter
@@ -242,7 +245,7 @@ func (t *turn) replaced(q quote) feebump.Bid {
 func (t *turn) nextBid(q quote, weight ln.Weight, available ln.Sat) bid {
 	b, tx, most := t.raise(q, weight), q.tx(weight), min(q.limit, available)
 	tx.Replaces = t.replaced(q)
-	fee, raised := tx.Next(tx.Needs(b.Rate), most)
+	fee, raised := tx.Next(max(tx.Needs(b.Rate), q.floor), most)
 	if !raised && b.Fee > 0 && weight == b.Weight {
 		fee, _ = q.tx(weight).Next(b.Fee, most) // the same transaction again
 	}

@@ -22,7 +22,7 @@ const (
 // borrows reports whether a transaction may have coins in this block, and keeps them for it if so.
 func (t *turn) borrows(q quote) bool {
 	s, p := &t.state, q.id.Purse
-	if !t.affordable(q) || !q.pressing && t.Height < s.Resting[p] {
+	if !t.mayHaveCoins(q) {
 		return false
 	}
 	for i := range s.Coins {
@@ -47,6 +47,10 @@ func (t *turn) borrows(q quote) bool {
 	}
 	t.inUse = append(t.inUse, p)
 	return true
+}
+
+func (t *turn) mayHaveCoins(q quote) bool {
+	return t.affordable(q) && (q.pressing || t.Height >= t.state.Resting[q.id.Purse])
 }
 
 // keepPurses frees the coins of all other purses.
@@ -108,7 +112,7 @@ func (t *turn) returnCoins() {
 		done := t.final(held.SpentAt)
 		if held.SpentAt == 0 {
 			// A purse that the wallet refuses may have to make do with it.
-			done = held.Purse.Use == unused && !slices.ContainsFunc(held.Beside, t.justSpent) && len(t.shortages) == 0 && s.Asking == 0
+			done = held.Purse.Use == unused && !slices.ContainsFunc(held.Beside, t.justSpent) && len(t.shortages) == 0 && s.Asking == 0 && !t.gathers
 		}
 		if done {
 			t.result.Returned = append(t.result.Returned, wallet.Returned{Coin: held.Coin, Rival: t.rival(held)})
@@ -119,6 +123,9 @@ func (t *turn) returnCoins() {
 
 // rival returns the claim that could still spend a coin, or nil.
 func (t *turn) rival(held heldCoin) *wallet.Rival {
+	if held.Rival != nil && held.SpentAt == 0 {
+		return held.Rival
+	}
 	for _, first := range slices.Backward(held.Beside) {
 		if held.SpentAt == 0 && t.spendable(first) {
 			return &wallet.Rival{Spends: first, Fee: held.Fee, Weight: held.Weight}

@@ -14,6 +14,7 @@ import (
 	"harborlane.example/spliced/internal/bolt3"
 	"harborlane.example/spliced/internal/chain"
 	"harborlane.example/spliced/internal/channel"
+	"harborlane.example/spliced/internal/lab/openbugs"
 	"harborlane.example/spliced/internal/lab/rig"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/lnwire"
@@ -476,4 +477,24 @@ func TestACoinlessPhonePublishesOnNoEstimateThatAnotherMayYetContradict(t *testi
 		}
 		require.Equal(t, market == siegeCalm, w.all(w.published))
 	}
+}
+
+// bumpsBeside reports whether a phone has its commitment mined after a rise to 40 sat/vB, while its other server gives that estimate.
+func bumpsBeside(t *testing.T, estimate float64) bool {
+	w := newSiege(t, []ln.Sat{52_000}, 0, vanishes)
+	w.publishInCalm(siegeCalm)
+	w.Chain.SetFeeRate(ln.SatPerVByte(40))
+	w.lie = func() ln.FeeRate { return ln.SatPerVByte(estimate) }
+	for range 8 {
+		w.runBriefly(false, func() {})
+		w.sleep(runGap)
+	}
+	require.Equal(t, w.all(w.mined), w.all(w.won), "the wait loses nothing")
+	return w.all(w.mined)
+}
+
+func TestOpenBugAHighLiarKeepsAPhoneFromBumping(t *testing.T) {
+	t.Parallel()
+	require.True(t, bumpsBeside(t, 60))
+	openbugs.Expect(t, "bidder-2", bumpsBeside(t, 120), "a phone whose coin pays the market bumps its commitment")
 }

@@ -10,7 +10,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"harborlane.example/spliced/internal/bolt3"
-	"harborlane.example/spliced/internal/lab/openbugs"
 	"harborlane.example/spliced/internal/lab/rig"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/lnwire"
@@ -19,7 +18,7 @@ import (
 
 // These tests have a phone's closes compete for its coins. See journal/bugs/potter-1-closes-compete-for-a-coin.md.
 
-// owed has two hubs pay. They vanish once the payments are settled. The hub at place last pays apart blocks after the other.
+// owed has some hubs pay. They vanish once the payments are settled. The hub at place last pays apart blocks after the others.
 func owed(t *testing.T, hubs rig.Options, last, apart int, coins []ln.Sat, amounts ...[]ln.Sat) *siege {
 	w := newPhoneWith(t, coins)
 	hubs.Hub = true
@@ -27,9 +26,12 @@ func owed(t *testing.T, hubs rig.Options, last, apart int, coins []ln.Sat, amoun
 	for i := range amounts {
 		w.addPrize(w.Node(fmt.Sprint("hub ", i), hubs))
 	}
-	for turn, i := range []int{1 - last, last} {
+	for turn := range amounts {
+		i := (last + 1 + turn) % len(amounts)
 		p := w.prizes[i]
-		w.Mine(turn * apart)
+		if i == last {
+			w.Mine(apart)
+		}
 		for _, amount := range amounts[i] {
 			payments = append(payments, p.end.Far.Hold(p.end, amount.Msat()))
 		}
@@ -108,8 +110,6 @@ func (c contest) lossesWithAServerOff(t *testing.T) int {
 	return c.losses(t)
 }
 
-const aCoinIsEnough = "a coin that covers a claim's fee prevents its loss"
-
 func TestAChildThatIsStuckAtItsBudgetGivesItsCoinToAClaim(t *testing.T) {
 	t.Parallel()
 	c := contest{coins: []ln.Sat{500_000}, others: []ln.Sat{40_000}, large: booty, firstRise: 20}
@@ -129,27 +129,28 @@ func TestAHighLiarCannotStarveTheSmallerOfTwoLargeClaims(t *testing.T) {
 	require.Zero(t, c.losses(t))
 }
 
-func TestOpenBugABatchOfSmallClaimsKeepsTheCoinFromALargerOne(t *testing.T) {
+func TestABatchOfSmallClaimsLeavesTheCoinToALargerOne(t *testing.T) {
 	t.Parallel()
 	c := contest{coins: []ln.Sat{500_000}, others: slices.Repeat([]ln.Sat{28_000}, 10), large: 300_000}
-	openbugs.Expect(t, "potter-3", c.lossesWithAServerOff(t) == 0, aCoinIsEnough)
+	require.Zero(t, c.lossesWithAServerOff(t))
 }
 
-func TestOpenBugAClaimDoesNotOutbidAChildThatPaidAsMuch(t *testing.T) {
+func TestAClaimOutbidsAChildThatPaidAsMuch(t *testing.T) {
 	t.Parallel()
 	c := contest{coins: []ln.Sat{99_000}, others: []ln.Sat{booty}, large: booty}
 	require.Zero(t, c.losses(t))
 	c.firstRise = 64
-	openbugs.Expect(t, "potter-4", c.losses(t) == 0, aCoinIsEnough)
+	require.Zero(t, c.losses(t))
 }
+
+var plainHubs = rig.Options{Features: lnwire.Offered().Without(lnwire.FixedKeys).Without(lnwire.ClaimWindow)}
 
 // savesTheEarlier plays the last three runs for a plain HTLC, beside a larger one that has 60 blocks more. The claim of holder has
 // the only coin when fees rise to 100 sat/vB, and the other server then gives that estimate.
 func savesTheEarlier(t *testing.T, holder ln.Sat, estimate float64) bool {
 	amounts := []ln.Sat{holder, earlierHTLC + laterHTLC - holder}
 	last := slices.Index(amounts, laterHTLC)
-	plain := rig.Options{Features: lnwire.Offered().Without(lnwire.FixedKeys).Without(lnwire.ClaimWindow)}
-	w := owed(t, plain, last, 60, []ln.Sat{500_000}, amounts[:1], amounts[1:])
+	w := owed(t, plainHubs, last, 60, []ln.Sat{500_000}, amounts[:1], amounts[1:])
 	due := w.prizes[1-last]
 	w.phone.Stop()
 	w.Mine(int(due.expiry - 11 - w.height()))
@@ -183,7 +184,86 @@ func TestAClaimInItsLastRunYieldsToNoneThatCanWait(t *testing.T) {
 	require.True(t, savesTheEarlier(t, earlierHTLC, 400))
 }
 
-func TestOpenBugAClaimThatCanWaitKeepsTheCoinFromOneInItsLastRun(t *testing.T) {
+func TestAClaimThatCanWaitGivesTheCoinToOneInItsLastRun(t *testing.T) {
 	t.Parallel()
-	openbugs.Expect(t, "potter-6", savesTheEarlier(t, laterHTLC, 100), aCoinIsEnough)
+	require.True(t, savesTheEarlier(t, laterHTLC, 100))
+	require.True(t, savesTheEarlier(t, laterHTLC, 400))
+}
+
+func TestASmallClaimWaitsWhileALargerOnesCommitmentMayYetBeMined(t *testing.T) {
+	t.Parallel()
+	for _, hurried := range []bool{true, false} {
+		w := owed(t, rig.Options{}, 1, 0, []ln.Sat{45_000}, []ln.Sat{100_000}, []ln.Sat{booty})
+		small, large := w.prizes[0], w.prizes[1]
+		w.phone.Stop()
+		w.publishInCalm(siegeCalm)
+		w.lie = w.Chain.FeeRate
+		w.Chain.SetFeeRate(ln.SatPerVByte(100))
+		w.hurry(small)
+		w.Mine(1)
+		for run := range bolt3.ClaimWindow / runGap {
+			w.runBriefly(false, func() {})
+			if run == 1 && hurried {
+				w.hurry(large)
+			}
+			w.Mine(runGap)
+		}
+		require.Equal(t, hurried, w.minedSpendOf(w.outputOf(large, booty)))
+		require.Equal(t, !hurried, w.minedSpendOf(w.outputOf(small, 100_000)))
+	}
+}
+
+// savesAPlainHTLC has the child for a small plain HTLC left behind by a rise to 100 sat/vB. A large one then needs a child of its own.
+// The phone runs at every other block, and its other server gives that estimate.
+func savesAPlainHTLC(t *testing.T, estimate float64, coins ...ln.Sat) bool {
+	w := owed(t, plainHubs, 1, 10, coins, []ln.Sat{40_000}, []ln.Sat{booty})
+	small, large := w.prizes[0], w.prizes[1]
+	w.phone.Stop()
+	w.Mine(int(small.expiry - 11 - w.height()))
+	w.Chain.SetFeeRate(ln.SatPerVByte(30))
+	for w.runBriefly(false, func() {}); !w.published(small); w.runBriefly(false, func() {}) {
+		require.Less(t, w.height(), small.expiry)
+		w.Mine(1)
+	}
+	w.Chain.SetFeeRate(ln.SatPerVByte(100))
+	w.lie = func() ln.FeeRate { return ln.SatPerVByte(estimate) }
+	for w.height()+2 < large.expiry {
+		w.runBriefly(false, func() {})
+		w.Mine(2)
+	}
+	return w.minedSpendOf(w.outputOf(large, booty))
+}
+
+func TestAChildGetsTheCoinOfAnotherThatIsStuck(t *testing.T) {
+	t.Parallel()
+	require.True(t, savesAPlainHTLC(t, 100, 500_000))
+	require.True(t, savesAPlainHTLC(t, 0, 500_000))
+}
+
+func TestAClaimOutbidsABatchThatWasGivenUp(t *testing.T) {
+	t.Parallel()
+	w := owed(t, rig.Options{}, 1, 0, []ln.Sat{500_000}, slices.Repeat([]ln.Sat{28_000}, 3), []ln.Sat{booty})
+	small, large := w.prizes[0], w.prizes[1]
+	order := func(p *prize) {
+		w.phone.Restart()
+		w.Advance(time.Minute)
+		rig.Ask[op.Channel](w.phone, &op.Close{Channel: p.end.Alias, Force: true, AcceptRisk: true})
+		w.Advance(time.Second)
+		w.phone.Stop()
+		w.hurry(p)
+		w.Mine(4)
+	}
+	order(small)
+	w.Chain.SetFeeRate(ln.SatPerVByte(50))
+	for range 2 {
+		w.runBriefly(false, func() {})
+		w.Chain.SetFeeRate(ln.SatPerVByte(100))
+		w.Mine(4)
+	}
+	require.NotEmpty(t, w.Chain.Spenders(w.outputOf(small, 28_000)))
+	require.False(t, w.minedSpendOf(w.outputOf(small, 28_000)))
+	order(large)
+	w.runBriefly(false, func() {})
+	w.Mine(1)
+	require.True(t, w.minedSpendOf(w.outputOf(large, booty)))
 }

@@ -18,6 +18,8 @@ func (c *Closer) Connect(b *chain.Block) {
 	s := &c.state
 	s.undo(b.Height)
 	c.offerAgain()
+	clear(c.takes)
+	c.gathers = false
 	clear(c.parked)
 	clear(c.neighbours)
 	c.watching, c.pooled = false, false

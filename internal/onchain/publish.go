@@ -87,7 +87,7 @@ func (t *turn) stake(q quote) quote {
 		q.add(h.Amount.Sat(), h.target()-commitmentLead, t.Height)
 		q.credit += t.stakeCredit(h)
 		if !h.Own {
-			prepaid := max(ln.MinFeeRate, feebump.Bid{Fee: h.Fee, Weight: bolt3.FixedKeys.SuccessWeight()}.Rate())
+			prepaid := h.prepaidRate()
 			q.lastRun, q.followsPrepaid = q.lastRun || h.lostByDelay(), min(cmp.Or(q.followsPrepaid, prepaid), prepaid)
 			q.follows = cmp.Or(q.follows, ClaimsWeight(0)) + risk.BatchedWeight
 		}
@@ -100,6 +100,10 @@ func (t *turn) stake(q quote) quote {
 		q.pressing = q.pressing || t.Height >= h.target() && t.Height <= h.upstreamExpiry()
 	}
 	return q
+}
+
+func (h *HTLC) prepaidRate() ln.FeeRate {
+	return max(ln.MinFeeRate, feebump.Bid{Fee: h.Fee, Weight: bolt3.FixedKeys.SuccessWeight()}.Rate())
 }
 
 // lastResort is all that the close would save of the HTLCs that are about to be lost. The peer chooses what a commitment
@@ -148,18 +152,22 @@ func (t *turn) possible(funding int) bool {
 // multiple of the market's rate is being held up, and to bid more would only let the peer burn our money.
 const maxOverMarket = 4
 
+func (t *turn) quoteChild(d *draft, anchor wire.OutPoint) quote {
+	return t.stake(quote{
+		id:           claimID{Output: anchor, Purse: purse{Use: forAnchor}},
+		weight:       bolt3.TxBaseWeight + inputWeight(1, d.anchor) + bolt3.OutputWeight(t.snap.Sweep),
+		parentWeight: d.weight,
+		parentFee:    d.fee,
+	})
+}
+
 // bump pays for a commitment through our anchor, if its own fee is not enough.
 func (t *turn) bump(funding int, d *draft) {
 	index := paying(d.tx, d.anchor)
 	if index < 0 {
 		return
 	}
-	q := t.stake(quote{
-		id:           claimID{Output: wire.OutPoint{Hash: d.id, Index: uint32(index)}, Purse: purse{Use: forAnchor}},
-		weight:       bolt3.TxBaseWeight + inputWeight(1, d.anchor) + bolt3.OutputWeight(t.snap.Sweep),
-		parentWeight: d.weight,
-		parentFee:    d.fee,
-	})
+	q := t.quoteChild(d, wire.OutPoint{Hash: d.id, Index: uint32(index)})
 	if q.limit == 0 {
 		if !t.limitPatiently(&q, funding, d.balance) || t.leftToOthers(funding, q) {
 			return

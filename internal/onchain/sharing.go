@@ -1,8 +1,9 @@
 package onchain
 
 import (
+	"slices"
+
 	"harborlane.example/spliced/internal/bolt3"
-	"harborlane.example/spliced/internal/feebump"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/risk"
 )
@@ -15,10 +16,6 @@ type Sharers struct {
 	// Weight is what they have yet to get mined, and Coins what they hold for it.
 	Weight ln.Weight
 	Coins  ln.Sat
-	// Running is the amount of their largest claim whose time is running, and RunningCoins what its close holds.
-	Running, RunningCoins ln.Sat
-	// Due is the amount of the largest for which the next run may be too late.
-	Due ln.Sat
 }
 
 // ClaimsWeight is that of a batch with one coin.
@@ -26,57 +23,20 @@ func ClaimsWeight(claims int) ln.Weight {
 	return risk.BatchWeight + bolt3.KeyInputWeight + ln.Weight(claims)*risk.BatchedWeight
 }
 
-// ShareClaims counts the unspent outputs of received HTLCs in our own mined commitment. It notes in all the ones that are worth
-// waiting for, and that we can claim while the peer still cannot.
-func (c *Closer) ShareClaims(all *Sharers, height int32) (count int) {
+// Claims counts the unspent outputs of received HTLCs in our own mined commitment.
+func (c *Closer) Claims() (count int) {
 	for i := range c.state.Outputs {
 		o := &c.state.Outputs[i]
-		if c.state.Close.Kind != Ours || o.Role != roleHTLC || o.HTLC == noHTLC || o.Terms.Offered || o.SpentAt != 0 {
-			continue
-		}
-		count++
-		if o.Terms.Amount >= WorthWaitingFor && c.state.HTLCs[o.HTLC].Preimage != nil && height <= o.lastSafeBlock() {
-			all.addRunning(o.Amount, c.Coins(), o.lastSafeBlock()-height)
+		if c.state.Close.Kind == Ours && o.Role == roleHTLC && o.HTLC != noHTLC && !o.Terms.Offered && o.SpentAt == 0 {
+			count++
 		}
 	}
 	return count
 }
 
-func (s *Sharers) addRunning(amount, coins ln.Sat, blocksLeft int32) {
-	if amount > s.Running || amount == s.Running && coins < s.RunningCoins {
-		s.Running, s.RunningCoins = amount, coins
-	}
-	if blocksLeft <= claimGap {
-		s.Due = max(s.Due, amount)
-	}
-}
-
 // canWait reports whether a phone's transaction is a child that loses nothing by a delay, and whose coins some claim may need.
 func (t *turn) canWait(q quote) bool {
 	return t.MaySleep && q.id.Purse.Use == forAnchor && !q.lastRun && q.follows+t.Sharers.Weight > 0
-}
-
-// yields reports whether such a child leaves its coins to a claim that cannot wait. One that is out keeps them only while it can follow the market.
-func (t *turn) yields(q quote) bool {
-	if !t.canWait(q) || t.Sharers.Running == 0 {
-		return false
-	}
-	all := q.tx(q.weightWith(1) + q.follows + t.Sharers.Weight)
-	reach := min(all.Reaches(t.Coins()+t.Sharers.Coins), q.tx(q.weightWith(1)).Reaches(q.limit))
-	heldUp := t.unheard() && !t.JustStarted
-	return t.dearestBid(q.id.Purse).Fee == 0 || heldUp || reach < max(t.FeeRate, t.doubted())
-}
-
-// yieldsToLarger reports whether a batch that a block has passed over leaves its coins to another channel's larger claim. By the
-// lower estimate it seems worth its fee, but it may never be mined. In its last run it yields only to a claim that is as late.
-func (t *turn) yieldsToLarger(q quote) bool {
-	other, short := t.Sharers.Running, t.Sharers.RunningCoins < t.doubted().Fee(ClaimsWeight(1))
-	var own Sharers
-	if t.ShareClaims(&own, t.Height); own.Due > 0 {
-		other, short = t.Sharers.Due, t.Sharers.Coins == 0
-	}
-	larger := feebump.ClaimBudget(other) > q.limit && short
-	return larger && t.doubted().Fee(q.weightWith(1)) > q.credit && t.missed(t.state.Bids[q.id], 1)
 }
 
 // keptBack is what a transaction wants besides its own fee.
@@ -113,6 +73,9 @@ func (t *turn) holdsBack(q quote, f funds) bool {
 		t.awaitsServer = true
 		return true
 	}
+	if slices.ContainsFunc(f.coins, t.isPromised) || slices.Contains(t.expecting, q.id.Purse) { // The heir would have to outbid this too.
+		return true
+	}
 	if !t.canWait(q) {
 		return false
 	}
@@ -128,12 +91,22 @@ func (t *turn) ceiling(q quote, f funds) ln.FeeRate {
 		return t.seconded()
 	case t.canWait(q):
 		return shared
-	case t.doubted() == 0 || t.Sharers.Weight == 0 || q.lastRun:
+	case t.Sharers.Weight == 0:
 		return 0
-	case t.missed(last, 1) && last.Rate >= shared: // A block has shown that the coins are too few for all, and they can still save one.
+	case t.doubted() > withMargin(t.seconded()) && !q.lastRun && (!t.missed(last, 1) || last.Rate < shared): // Until a block shows that the coins are too few for all.
+		return max(shared, t.seconded())
+	case q.claims == 0 || t.triedDear(q):
 		return 0
+	case q.lastRun:
+		return max(shared, withMargin(t.dear()))
 	}
-	return max(shared, t.seconded())
+	return max(shared, t.dear())
+}
+
+// triedDear reports whether a claim has paid every estimate. Only a miss at that rate calls for more.
+func (t *turn) triedDear(q quote) bool {
+	last := t.state.Bids[q.id]
+	return last.Fee > 0 && last.Fee >= t.dear().Fee(last.Weight)
 }
 
 // shown is the market's rate for a batch that may have to leave claims out. It follows a doubted estimate only step by step, as blocks

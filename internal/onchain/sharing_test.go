@@ -53,12 +53,27 @@ func TestAChildWaitsUntilEveryServerHasBeenHeard(t *testing.T) {
 	}
 }
 
+// besideAClaim gives the phone another close, whose claim of 2,000,000 sat has no coin in a market of 100 sat/vB.
+func (n *node) besideAClaim(t *testing.T) {
+	w := anotherWorld(t)
+	w.bob.free, w.bob.maySleep, w.windowed = nil, true, true
+	w.alice.offer(2_000_000, 18).reveal()
+	w.bob.close()
+	w.force(w.bob.sent[0])
+	w.chain.SetFeeRate(ln.SatPerVByte(100))
+	w.mine(1)
+	n.rival, n.sharers = w.bob, Sharers{Weight: ClaimsWeight(1)}
+}
+
 func TestTheChildForAPaymentOfOursLeavesTheCoinThatAnotherChannelNeeds(t *testing.T) {
-	for name, others := range map[string]Sharers{"alone": {}, "beside a claim": {Weight: ClaimsWeight(1), Running: 2_000_000}} {
+	for name, alone := range map[string]bool{"alone": true, "beside a claim": false} {
 		t.Run(name, func(t *testing.T) {
 			w := newWorld(t)
 			phone := w.alice
-			phone.free, phone.maySleep, phone.sharers = nil, true, others
+			phone.free, phone.maySleep = nil, true
+			if !alone {
+				phone.besideAClaim(t)
+			}
 			phone.receive(52_000)
 			w.mine(1)
 			phone.offer(2_000_000, 1)
@@ -67,7 +82,7 @@ func TestTheChildForAPaymentOfOursLeavesTheCoinThatAnotherChannelNeeds(t *testin
 			w.chain.SetFeeRate(ln.SatPerVByte(100))
 			phone.start(s)
 			phone.act()
-			require.Equal(t, others.Running == 0, phone.sentAChild())
+			require.Equal(t, alone, phone.sentAChild())
 		})
 	}
 }
@@ -75,8 +90,7 @@ func TestTheChildForAPaymentOfOursLeavesTheCoinThatAnotherChannelNeeds(t *testin
 func TestASmallClaimThatIsPassedOverGivesItsCoinToALargerOne(t *testing.T) {
 	w := newWorld(t)
 	phone, dear := w.bob, ln.SatPerVByte(100)
-	phone.maySleep, w.windowed = true, true
-	phone.sharers = Sharers{Weight: ClaimsWeight(1), Running: 2_000_000}
+	phone.free, phone.maySleep, w.windowed = phone.free[:1], true, true
 	w.alice.offer(40_000, 18).reveal()
 	phone.close()
 	w.force(phone.sent[0])
@@ -84,6 +98,7 @@ func TestASmallClaimThatIsPassedOverGivesItsCoinToALargerOne(t *testing.T) {
 	phone.weigh(dear, 0)
 	w.mine(1)
 	require.NotEmpty(t, phone.lent)
+	phone.besideAClaim(t)
 	w.mine(10)
 	require.Empty(t, phone.lent)
 }
@@ -94,7 +109,8 @@ func TestAChildThatAServerHoldsUpYieldsItsCoin(t *testing.T) {
 	phone.close()
 	require.True(t, phone.sentAChild())
 	w.chain.SetFeeRate(ln.SatPerVByte(100))
-	phone.caveats.Unsearched, phone.sharers = true, Sharers{Weight: ClaimsWeight(1), Running: 2_000_000}
+	phone.caveats.Unsearched = true
+	phone.besideAClaim(t)
 	w.mine(1)
 	require.Empty(t, phone.lent)
 }

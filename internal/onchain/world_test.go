@@ -74,11 +74,13 @@ type node struct {
 	keepsReserve    bool
 	maySleep        bool
 	sharers         Sharers
-	estimate        ln.FeeRate // zero for the market's
-	dearest         ln.FeeRate
-	shownTip        int32
-	announced       int32
-	caveats         chain.Caveats
+	// rival stands for another close of the same phone.
+	rival     *node
+	estimate  ln.FeeRate // zero for the market's
+	dearest   ln.FeeRate
+	shownTip  int32
+	announced int32
+	caveats   chain.Caveats
 
 	status   Status
 	outcomes map[uint64]Outcome
@@ -87,6 +89,10 @@ type node struct {
 
 func newWorld(t *testing.T) *world {
 	t.Parallel()
+	return anotherWorld(t)
+}
+
+func anotherWorld(t *testing.T) *world {
 	w := &world{t: t, now: time.Unix(1_800_000_000, 0), curve: curve.NewBatchFrom(sameEntropy{}), feeRate: 2 * market}
 	w.cutover = map[bolt3test.Mode]bolt3.Cutover{bolt3test.Fixed: bolt3.CutoverAt(0), bolt3test.Moved: bolt3.CutoverAt(2)}[bolt3test.Keys()]
 	w.chain = simchain.New(w.now)
@@ -176,8 +182,19 @@ func (n *node) sync() {
 	}
 }
 
+func (n *node) view() View {
+	return View{Height: n.cursor.Height, Tip: cmp.Or(n.shownTip, n.height()), Announced: n.announced, FeeRate: cmp.Or(n.estimate, n.chain.FeeRate()), Dearest: n.dearest, Caveats: n.caveats, Now: n.now, Hold: n.hold, KeepsReserve: n.keepsReserve, MaySleep: n.maySleep, Sharers: n.sharers}
+}
+
 func (n *node) act() Result {
-	r := n.closer.Act(View{Height: n.cursor.Height, Tip: cmp.Or(n.shownTip, n.height()), Announced: n.announced, FeeRate: cmp.Or(n.estimate, n.chain.FeeRate()), Dearest: n.dearest, Caveats: n.caveats, Now: n.now, Hold: n.hold, KeepsReserve: n.keepsReserve, MaySleep: n.maySleep, Sharers: n.sharers})
+	if n.rival != nil {
+		handovers, _ := Allot([]Party{{n.closer, n.view()}, {n.rival.closer, n.rival.view()}})
+		for _, h := range handovers {
+			require.Zero(n.t, h.From)
+			n.lent = slices.DeleteFunc(n.lent, func(c wallet.Coin) bool { return c == h.Coin })
+		}
+	}
+	r := n.closer.Act(n.view())
 	n.younger = append(n.younger, r.Younger...)
 	n.status = r.Status
 	if r.State != nil {

@@ -9,6 +9,7 @@ import (
 	"github.com/btcsuite/btcd/wire/v2"
 
 	"harborlane.example/spliced/internal/bolt3"
+	"harborlane.example/spliced/internal/feebump"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/op"
 )
@@ -40,10 +41,17 @@ type Rival struct {
 	Recalled bool `cbor:"4,keyasint,omitzero"`
 }
 
+// Outbid is the least fee with which a transaction of that weight replaces it.
+func (r *Rival) Outbid(weight ln.Weight) ln.Sat {
+	return feebump.Bid{Fee: r.Fee, Weight: r.Weight}.Outbid(weight)
+}
+
 // Loan is the wallet's answer to a close.
 type Loan struct {
 	// Coins is empty in a refusal.
 	Coins []Coin
+	// Contested has those that a Need which Outbids must win from another transaction.
+	Contested []Returned
 	// Recalls names the closes that must now be told to return the coins of their CPFP children.
 	Recalls []ln.ShortID
 }
@@ -66,13 +74,13 @@ func (l *Lender) Lend(owner string, n Need) (Loan, *op.Error) {
 		return loan, errLastCoins
 	}
 	chosen, err := l.wallet.pickFrom(l.lendable(n), n)
-	if err != nil && n.Pressing {
+	if err != nil && (n.Pressing || n.Outbids != nil) {
 		chosen, err = l.wallet.pickFrom(append(l.lendable(n), l.outbiddable(n)...), n)
 	}
 	if err != nil && n.Least > 0 {
 		chosen, err = l.pickMost(l.lendable(n), n)
 	}
-	if err != nil && n.Least > 0 && n.Pressing && l.wallet.AnchorReserve == 0 {
+	if err != nil && n.Least > 0 && n.Outbids != nil {
 		chosen, err = l.pickMost(l.outbiddable(n), n)
 	}
 	if err == nil && l.yields(n, chosen) {
@@ -87,6 +95,9 @@ func (l *Lender) Lend(owner string, n Need) (Loan, *op.Error) {
 	for _, c := range chosen {
 		c.Claimant = n.Claimant
 		l.wallet.hold(owner, c)
+		if r := l.wallet.Refunder.of(c.Coin); r != nil && r.Rival != nil && n.Outbids != nil {
+			loan.Contested = append(loan.Contested, Returned{c.Coin, r.dearer(n.Outbids.Weight)})
+		}
 	}
 	loan.Coins = plain(chosen)
 	return loan, nil
@@ -101,6 +112,17 @@ func (l *Lender) Confirm(owner string, claimant ln.ShortID, at wire.OutPoint) bo
 	c.Claimant = claimant
 	l.wallet.hold(owner, c)
 	return true
+}
+
+// Pass records that a lent coin has gone to another close. It returns the height of the coin's spend, if any.
+func (l *Lender) Pass(lent Coin, owner string, claimant ln.ShortID) (spentAt int32) {
+	c := l.wallet.coins[lent.OutPoint]
+	if c == nil {
+		return 0
+	}
+	c.Claimant = claimant
+	l.wallet.hold(owner, c)
+	return c.SpentAt
 }
 
 // pickMost is for a need that cannot be met in full. Coins are short then, so it lends none to outbid the market.
@@ -134,22 +156,28 @@ func byAmount(a, b *coin) int { return cmp.Compare(a.Amount, b.Amount) }
 // rival. A close gets over the loss of its coin to either.
 func (l *Lender) outbiddable(n Need) (coins []*coin) {
 	for _, r := range l.wallet.Refunder.all {
-		// A light phone's Need names the lower of its estimates, and not the rate that it bids.
-		slower := l.wallet.AnchorReserve > 0 && n.FeeRate.Fee(r.weight(len(r.Coins))) <= r.Fee
-		if r.Rival == nil || r.recalled() || n.Amount < l.toOutbid(max(r.Fee, r.Rival.Fee)) || slower {
-			continue
+		if r.Rival != nil && n.replaces(r) {
+			coins = append(coins, l.unlent(r)...)
 		}
-		coins = append(coins, l.unlent(r)...)
 	}
 	return coins
 }
 
-// toOutbid leaves a wide margin only if the wallet keeps a reserve, and so will soon have another coin.
-func (l *Lender) toOutbid(fee ln.Sat) ln.Sat {
-	if l.wallet.AnchorReserve == 0 {
-		return fee + fee/10
+// replaces leaves a wide margin for a transaction that is not told what it must outbid.
+func (n Need) replaces(r *refund) bool {
+	if most := n.Outbids; most != nil {
+		return r.dearer(most.Weight).Outbid(most.Weight) <= min(most.Fee, Sum(r.Coins)-bolt3.DustLimit(r.Change))
 	}
-	return 2 * fee
+	return !n.Recalls && !r.recalled() && n.Amount >= 2*max(r.Fee, r.Rival.Fee) && n.FeeRate.Fee(r.weight(len(r.Coins))) > r.Fee
+}
+
+// dearer returns the refund or its rival, whichever a transaction of that weight must pay more to replace.
+func (r *refund) dearer(weight ln.Weight) *Rival {
+	own := &Rival{Spends: r.Coins[0].OutPoint, Fee: r.Fee, Weight: r.weight(len(r.Coins))}
+	if own.Outbid(weight) > r.Rival.Outbid(weight) {
+		return own
+	}
+	return r.Rival
 }
 
 // unlent returns those of a refund's coins that a close could have.

@@ -71,11 +71,14 @@ func (l *Lender) forgetStalls() {
 
 // recall starts to free coins for a need that has been refused. It returns the closes that must give theirs back.
 func (l *Lender) recall(n Need) (holders []ln.ShortID) {
-	if !n.Pressing || n.Budget == 0 || l.wallet.AnchorReserve == 0 {
+	if !n.Pressing || n.Budget == 0 || l.wallet.AnchorReserve == 0 && !n.Recalls {
 		return nil
 	}
 	l.awaitRecall(n)
 	lacking := min(n.cost(), l.shortfall(l.supply(n), func(other want) bool { return !outranks(n.PassedOver, other.passedOver) }))
+	if n.Recalls { // No wants are noted without a reserve.
+		lacking = n.cost() - Sum(l.supply(n))
+	}
 	for _, c := range n.cheapest(l.recallables(), lacking) {
 		if c.refund == nil {
 			holders = append(holders, c.holder)

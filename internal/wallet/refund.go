@@ -126,7 +126,7 @@ func (r *refund) recalled() bool { return r.Rival != nil && r.Rival.Recalled }
 
 // outbid is the fee with which it replaces its rival.
 func (r *refund) outbid() ln.Sat {
-	return feebump.Bid{Fee: r.Rival.Fee, Weight: r.Rival.Weight}.Outbid(r.weight(len(r.Coins)))
+	return r.Rival.Outbid(r.weight(len(r.Coins)))
 }
 
 // Outbid takes the mempool's refusal of a transaction. If that is a refund, and its rival pays too little to be

@@ -46,6 +46,10 @@ type Need struct {
 	Least ln.Sat `cbor:"13,keyasint,omitzero"`
 	// SwapIn allows only deposits to swap-in addresses.
 	SwapIn bool `cbor:"14,keyasint,omitzero"`
+	// Outbids, if set, is the dearest transaction that the close would make to replace one that spends its coins. It came with format 8.
+	Outbids *Rival `cbor:"15,keyasint,omitzero"`
+	// Recalls says that a close with no reserve can neither wait nor outbid, so that a refund must do that for it. It came with format 8.
+	Recalls bool `cbor:"16,keyasint,omitzero"`
 	// Owed says that the money is a customer's, which comes before the part of the anchor reserve that has no coins of its own.
 	Owed bool `cbor:"-"`
 }

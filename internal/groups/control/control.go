@@ -348,6 +348,14 @@ func (c *control) letter(from group.Index, body any) {
 
 func (c *control) release(m *letters.ReleaseCoins) {
 	owner := channelOwner(m.Channel, m.Claims)
+	if m.Heir != 0 {
+		for _, r := range m.Only {
+			if spentAt := c.wallet.Lender.Pass(r.Coin, channelOwner(m.Heir, true), m.Heir); spentAt != 0 { // Only its last holder was told.
+				c.tell(&letters.CoinSpent{Channel: m.Heir, Coin: r.Coin.OutPoint, Height: spentAt})
+			}
+		}
+		return
+	}
 	if len(m.Only) > 0 {
 		c.wallet.Lender.TakeBack(owner, m.Only, m.Height)
 		return
@@ -380,7 +388,7 @@ func (c *control) lend(alias ln.ShortID, need wallet.Need, g *letters.Grant) {
 	if err != nil {
 		g.Refusal = err.Message
 	}
-	g.Coins = loan.Coins
+	g.Coins, g.Contested = loan.Coins, loan.Contested
 	for _, holder := range loan.Recalls {
 		c.tell(&letters.RecallCoins{Channel: holder})
 	}

@@ -78,6 +78,8 @@ type (
 		Only []wallet.Returned `cbor:"5,keyasint,omitempty"`
 		// FeeLimit, if set, is the most that the return of Signed may pay. It came with format 8.
 		FeeLimit ln.Sat `cbor:"6,keyasint,omitzero"`
+		// Heir, if set, is the close that now has the coins of Only. It came with format 8.
+		Heir ln.ShortID `cbor:"7,keyasint,omitzero"`
 	}
 	// Lapse goes to the shard of a splice-in that the wallet admitted, once that can no longer take it, and is sent
 	// back. Mail keeps its order, so the request's Earmark arrives first if there is one.
@@ -148,6 +150,8 @@ type Grant struct {
 	Passing bool           `cbor:"6,keyasint,omitzero"`
 	Claims  bool           `cbor:"7,keyasint"`
 	Back    chainhash.Hash `cbor:"8,keyasint,omitzero"`
+	// Contested is as in wallet.Loan. It came with format 8.
+	Contested []wallet.Returned `cbor:"9,keyasint,omitzero"`
 }
 
 func init() {

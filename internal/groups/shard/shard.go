@@ -185,7 +185,7 @@ func (s *shard) Step(events []any) (wake time.Time) {
 	}
 	s.reconsider()
 	s.htlcSwitch.PeelAgain()
-	for len(s.table.ready) > 0 {
+	for s.allotCoins(); len(s.table.ready) > 0; s.allotCoins() {
 		s.advance()
 		s.htlcSwitch.PeelAgain()
 	}

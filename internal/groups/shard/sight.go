@@ -3,7 +3,6 @@ package shard
 import (
 	"harborlane.example/spliced/internal/channel"
 	"harborlane.example/spliced/internal/htlcswitch"
-	"harborlane.example/spliced/internal/onchain"
 )
 
 // Deadlines are the blocks that a node leaves itself to act on chain.
@@ -45,19 +44,6 @@ func (s *shard) bidAgain() {
 			s.table.Touch(e)
 		}
 	}
-}
-
-// maxSharers is more channels than a phone has. It bounds the work of a large node that keeps no reserve.
-const maxSharers = 64
-
-func (s *shard) sharers(of *channel.Channel) (others onchain.Sharers) {
-	active := s.table.Active()
-	for _, e := range active[:min(len(active), maxSharers)] {
-		if e.Channel != of {
-			e.Share(&others)
-		}
-	}
-	return others
 }
 
 // reconsider has the channels do what they had put off until their peers could be heard.

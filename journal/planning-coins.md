@@ -1,0 +1,41 @@
+# Planning a phone's coins
+
+## The problem
+
+Each close asked the wallet for coins, and the first to ask got them. It then decided alone, from sums over the others, whether to give them up. The wallet decided by other numbers who got them next,
+and the new holder did not know what it had to outbid. [ferry](bugs/ferry-2-a-phones-coins-are-shared.md), [cooper](bugs/cooper-1-a-waiting-close-holds-the-coins.md),
+[sawyer](bugs/sawyer-1-a-coin-that-is-out-never-reaches-a-claim.md) and [potter](bugs/potter-1-closes-compete-for-a-coin.md) each broke the last patch of that.
+
+## The model
+
+Closes still borrow from the wallet, but a loan no longer says who spends the coin. The shard calls `onchain.Allot` before and after its closes act, and that deals out all the lent coins afresh.
+
+- **A demand** is a transaction that loses money by waiting: a batch of claims, or the child for an HTLC with no window. Any other holder gives its coin to a demand.
+- **The planner** (`plan.go`) plays the coming runs for every order of the five most valuable demands. It plays each in the dearest market and in the cheapest, and the dearest decides first.
+- **A coin comes with its rival,** the transaction that spends it now. What replaces that is the floor of the heir's bid. The wallet names the rival of a coin that was given up in the same way.
+- **Nothing is signed until the plan stands.** While the wallet may still lend the heir another coin, both heir and holder wait.
+- **A published commitment is a latent demand,** since its hub can have it mined at any time. A smaller claim waits for it until its own last two runs.
+- **A child cannot outbid,** so it has a lesser child's coin [recalled](recalling-coins.md).
+
+This replaced `yields`, `yieldsToLarger`, three of the five sums in `Sharers`, and the phone's margins in the wallet. The other two sums remain, since they set the price of a bid and not its coin.
+
+## What was tried
+
+`TestAPhoneSavesNearlyAsMuchAsTheBestAllotmentOfItsCoins` plays whole nodes with two to four closes and one to three coins. It compares what the phone saves with a search of every allotment, which knows the market and the future.
+The table has the share of that best which was missed, over 200 seeds. Each row adds to the one above.
+
+| Change | Honest servers | All seeds |
+| --- | --- | --- |
+| The old rules | 6.9% | 8.6% |
+| The planner, for running claims only | 2.9% | 3.3% |
+| Latent demands, and no doubling of a bid that had yet to pay the dearest estimate | 0.1% | 1.7% |
+| A wait costs a tenth, new transactions are spared, and near estimates count as one | 0.1% | 1.5% |
+
+Without a cost for waiting, a claim of 435,000 sat sat out three runs to gain 25,000 sat. An heir that signed with its own small coin while a second was promised could not then outbid both transactions, and saved nothing.
+
+Not built: one transaction for several channels' claims. It would serve them all in one run, but any of their hubs could void it, and the books charge each fee to one channel.
+
+## Cost
+
+A claim that takes a coin can pay more than the market, up to its whole amount. One that waits for a latent demand is mined up to 96 blocks later, when a lying server's credit is higher.
+Five optional fields came with format 8, so a cluster with no reserve plans nothing until it is finalized.
