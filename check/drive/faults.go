@@ -54,6 +54,8 @@ func (v victim) during(kind string, f func()) {
 func (v victim) down(kind string, signal syscall.Signal, meanwhile func()) {
 	v.process().Stop(signal)
 	v.during(kind, meanwhile)
+	v.process().ChainCut.Lock()
+	defer v.process().ChainCut.Unlock()
 	v.must(v.process().Start())
 }
 
@@ -101,8 +103,14 @@ func (v victim) lagChain() {
 func (v victim) cut(kind string, cut rig.Cut, meanwhile func()) {
 	cut.Around, cut.Reset = v.process(), !cut.Deaf && v.chance(0.4)
 	// A machine that is starting keeps its chain, since the manual has it stop if that does not answer.
-	if cut.Routes&rig.Blocks != 0 && !cut.Around.Elsewhere && !v.send(v.node, v.machine, "", &pb.GetInfoRequest{}, patience).OK() {
-		cut.Routes &^= rig.Blocks
+	if cut.Routes&rig.Blocks != 0 && !cut.Around.Elsewhere {
+		cut.Around.ChainCut.Lock()
+		if v.send(v.node, v.machine, "", &pb.GetInfoRequest{}, patience).OK() {
+			defer cut.Around.ChainCut.Unlock()
+		} else {
+			cut.Around.ChainCut.Unlock()
+			cut.Routes &^= rig.Blocks
+		}
 	}
 	defer v.rig.Network.Cut(cut)()
 	v.during(kind, meanwhile)

@@ -19,6 +19,8 @@ type Process struct {
 	URL  string // of its API
 	// Elsewhere says that it is another host's to run, so that nothing done to it here has an effect.
 	Elsewhere bool
+	// ChainCut is held while it is cut off from its chain server. A blackout can overlap that, and must not start it meanwhile.
+	ChainCut sync.Mutex
 
 	host               int
 	ip                 string              // of its host, if the run has several

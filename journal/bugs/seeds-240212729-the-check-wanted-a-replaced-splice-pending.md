@@ -17,3 +17,6 @@ The record now names the release, and only 0.3.0 gets the judge's allowances.
 **seeds-487901583.** A run broke `tokens`, with a token that was listed as 148 sat past its limit. Its calls had kept to the limit, and the wallet had then bumped its withdrawal for 970 sat.
 This release charges a token for that, and the manual says that the limit does not stop it. The judge now lets the listed sum pass the limit by the fees of mined children of that token's withdrawals.
 The cost of its calls is held to the limit as before. See `TestOnlyABumpOfItsWithdrawalTakesATokenPastItsLimit`.
+
+**seeds-777898413.** A run broke `keeps-running`, since a newcomer exited at its start with "chain.url: chain server: EOF". The manual has it stop then, so the driver means never to cut a starting process off from its chain.
+But a newcomer's own faults go on through the round's blackout, which restarted it in the middle of such a cut. A start now waits for the end of that process's cut. No fault was dropped or shortened.
