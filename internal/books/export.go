@@ -3,6 +3,7 @@ package books
 import (
 	"bytes"
 	"cmp"
+	"errors"
 	"maps"
 	"slices"
 
@@ -61,6 +62,9 @@ func Export(source Source, write func(*ledger.Entry) error) (*Summary, error) {
 	x := &export{source: source, write: write, peers: map[ln.ShortID]ln.NodeID{}, shardPeers: map[ln.ShortID]ln.NodeID{}}
 	// The wallet goes first, since a channel must know of each transaction that it has.
 	txs := x.wallet()
+	if err, ok := errors.AsType[*op.Error](x.err); ok && err.Message == op.ErrWalletRereads.Message {
+		return nil, errors.Join(err, ErrApart) // which the caller waits out
+	}
 	x.snapshot()
 	if x.err != nil {
 		return nil, x.err

@@ -8,14 +8,35 @@ import (
 )
 
 // doubtFailure returns what a payment's failure must read as if a lost state may have paid it, or else nil.
-func (sw *Switch) doubtFailure(p *payment, issued int64, failure *op.Error) *op.Error {
+// A retryable failure stays retryable if the payment may as well be a new one.
+func (sw *Switch) doubtFailure(p *payment, pay *op.Pay, failure *op.Error) *op.Error {
 	switch {
 	case sw.mayBeRepeated(p):
 		return errMayBeRepeated
-	case sw.mayPredate(issued, p.Created, failure.Code), sw.mayReuseLostKey(p, failure.Code):
+	case sw.mayReuseLostKey(p, failure.Code), sw.seemsToPredate(pay.Issued, p.Created):
 		return errMayPredate(failure)
+	case !sw.mayPredate(pay.Issued, p.Created, failure.Code) && !sw.mayRetryLostKey(pay, p.Created):
+		return nil
+	case failure.Code.Retryable():
+		return errThisTry(*failure)
 	}
-	return nil
+	return errMayPredate(failure)
+}
+
+// retriedFor is how long after a node has gone back to work its clients are taken to retry what they asked of its lost state.
+const retriedFor = 30 * time.Minute
+
+// mayRetryLostKey reports whether a payment was begun in that time, and has nothing but its key to tell it from a lost state's.
+// Any invoice of that time may have come from an address. mayPredate covers those that follow the restore itself.
+func (sw *Switch) mayRetryLostKey(pay *op.Pay, begun time.Time) bool {
+	if pay.Keysend != nil {
+		return sw.justResumed(begun) && pay.Keysend.Tagged(pay.Payee)
+	}
+	return sw.review != nil && time.Unix(pay.Issued, 0).Sub(sw.recovered).Abs() <= retriedFor
+}
+
+func (sw *Switch) justResumed(at time.Time) bool {
+	return sw.review != nil && min(at.Sub(sw.review.restoredBy()).Abs(), at.Sub(sw.recovered).Abs()) <= retriedFor
 }
 
 // DoubtRefusal is shown each request before it is admitted. A payment that comes with its final refusal, as that of an
@@ -25,6 +46,9 @@ func (sw *Switch) DoubtRefusal(request any) {
 	if !ok || sw.review == nil || keyed.Refusal == nil || keyed.Refusal.Code.Retryable() {
 		return
 	}
+	if b, ok := keyed.Request.(*op.BindKey); ok && keyed.Refusal.Code == op.Rejected && !sw.Begun(b) && sw.justResumed(sw.env.Now()) {
+		keyed.Refusal = errMayPredate(keyed.Refusal) // An address's server may refuse because it has been paid.
+	}
 	pay, ok := keyed.Request.(*op.Pay)
 	if !ok || sw.Begun(pay) {
 		return
@@ -32,7 +56,7 @@ func (sw *Switch) DoubtRefusal(request any) {
 	p, rival := sw.paymentFor(pay)
 	if sw.sentByLostState(p, rival) {
 		sw.endUnknown(p, rival, errMayBeSent)
-	} else if doubt := sw.doubtFailure(p, pay.Issued, keyed.Refusal); doubt != nil {
+	} else if doubt := sw.doubtFailure(p, pay, keyed.Refusal); doubt != nil {
 		sw.endUnknown(p, rival, doubt)
 	}
 }
@@ -77,7 +101,7 @@ const (
 func (sw *Switch) mayPredate(issued int64, begun time.Time, failure op.Code) bool {
 	r, date := sw.review, time.Unix(issued, 0)
 	switch {
-	case r == nil || issued == 0 || failure.Retryable():
+	case r == nil || issued == 0:
 		return false
 	case sw.Forgetful() && date.Sub(begun) > usualSkew:
 		return true
@@ -87,6 +111,12 @@ func (sw *Switch) mayPredate(issued int64, begun time.Time, failure op.Code) boo
 	return !r.FromSeed && date.Sub(r.restoredBy()) <= payeeClockSlack
 }
 
+// seemsToPredate reports whether such an invoice bears both signs: it is dated just after the restore, by a clock that is ahead.
+func (sw *Switch) seemsToPredate(issued int64, begun time.Time) bool {
+	date := time.Unix(issued, 0)
+	return sw.review != nil && date.Sub(begun) > usualSkew && date.Sub(sw.review.restoredBy()) <= payeeClockSlack
+}
+
 // predatesField marks the failure of a payment that is unknown only because its invoice or its key may predate a restore.
 const predatesField = "invoice"
 
@@ -94,6 +124,16 @@ func errMayPredate(failure *op.Error) *op.Error {
 	err := op.Errorf(op.OutcomeUnknown, "this try has failed (%s: %s), but the request may be older than the node's restore, so its lost state may have paid it", failure.Code, failure.Message)
 	err.Field = predatesField
 	return err
+}
+
+// errThisTry marks a retryable failure. The call gets it as usual, but the payment reads as unknown until its next try.
+func errThisTry(failure op.Error) *op.Error {
+	failure.Field = predatesField
+	return &failure
+}
+
+func (p *payment) onlyThisTryFailed() bool {
+	return p.Status == op.PaymentFailed && p.Failure.Field == predatesField && p.Failure.Code.Retryable()
 }
 
 // blocksHash reports whether no other key may try the hash of a payment, which may be nil.

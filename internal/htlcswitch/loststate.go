@@ -188,6 +188,9 @@ func (sw *Switch) HaltedByProof() {
 	}
 }
 
+// Recovered says that the operator has ended a halt.
+func (sw *Switch) Recovered() { sw.recovered = sw.env.Now().Round(0) }
+
 // MayBeOutdated has every shard review its statuses, on evidence that a peer could have forged.
 func (sw *Switch) MayBeOutdated() { sw.tellAll(&outdated{}) }
 

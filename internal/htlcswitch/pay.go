@@ -54,13 +54,28 @@ func (p *payment) attempt() attemptID {
 	return attemptID{Hash: p.Hash, Round: p.Rounds, Route: p.Flight.Route}
 }
 
+// view is the payment as it is looked up, listed and announced.
 func (p *payment) view() *op.Payment {
+	v := p.answer()
+	if p.onlyThisTryFailed() {
+		v.Status, v.Failure = op.PaymentUnknown, errMayPredate(p.Failure)
+	}
+	return v
+}
+
+// answer is the payment as the call that has tried it hears of it.
+func (p *payment) answer() *op.Payment {
 	v := &op.Payment{
 		Key: p.Key, Hash: p.Hash, Payee: p.Payee, Amount: p.Amount, Fee: p.Fee, Status: p.Status,
 		Preimage: p.Preimage, Attempts: int(p.Rounds), Created: p.Created, Ended: p.Ended, Parts: p.Parts,
 	}
 	if p.Status != op.PaymentPending {
 		v.Failure = p.Failure
+	}
+	if p.onlyThisTryFailed() {
+		v.Failure = new(*p.Failure)
+		v.Failure.Field = ""
+		v.Failure.Message += "; if the request is older than the node's restore, its lost state may have paid it"
 	}
 	return v
 }
@@ -128,7 +143,7 @@ func (sw *Switch) pay(c *group.Call, pay *op.Pay) {
 		sw.await(p, c)
 		request := *pay
 		request.Key, request.Bind = "", nil
-		if !sw.mayPredate(pay.Issued, p.Created, op.Rejected) {
+		if !sw.mayPredate(pay.Issued, p.Created, op.Rejected) && !sw.mayRetryLostKey(pay, p.Created) {
 			request.Issued = 0
 		}
 		p.Status, p.Failure, p.Ended, p.Flight = op.PaymentPending, nil, time.Time{}, &flight{Request: &request}
@@ -306,31 +321,33 @@ func (sw *Switch) attemptEnded(a attemptID, o htlc.Outcome) {
 }
 
 func (sw *Switch) finish(p *payment, status op.PaymentStatus) {
-	var issued int64
-	if p.Flight != nil {
-		issued = p.Flight.Request.Issued
-	}
-	var doubt *op.Error
 	if status == op.PaymentFailed {
-		doubt = sw.doubtFailure(p, issued, p.Failure)
+		request := &op.Pay{}
+		if p.Flight != nil {
+			request = p.Flight.Request
+		}
+		p.Fee = 0
+		if doubt := sw.doubtFailure(p, request, p.Failure); doubt != nil {
+			if p.Failure = doubt; !doubt.Code.Retryable() {
+				status = op.PaymentUnknown
+			}
+		}
 	}
 	p.Status, p.Ended, p.Flight = status, sw.env.Now(), nil
 	if status == op.PaymentSucceeded {
 		sw.clearer.received += p.Amount + p.Fee
 	}
-	if status == op.PaymentFailed {
-		p.Fee = 0
-		if doubt != nil {
-			p.Status, p.Failure = op.PaymentUnknown, doubt
-		} else if len(sw.waiting[p.Hash]) == 0 {
-			sw.cfg.Refusals.Failed(p.Hash, p.Failure)
-		}
+	if status == op.PaymentFailed && len(sw.waiting[p.Hash]) == 0 {
+		sw.cfg.Refusals.Failed(p.Hash, p.Failure)
 	}
 	sw.env.Put(hashKey(keyspace.Payments, p.Hash), codec.Marshal(p))
-	view := p.view()
+	view := p.answer()
 	for _, c := range sw.waiting[p.Hash] {
 		c.Reply(view)
 	}
 	delete(sw.waiting, p.Hash)
+	if p.onlyThisTryFailed() {
+		view = p.view()
+	}
 	sw.announce(sw.cfg.Refusals.WithToken(view))
 }

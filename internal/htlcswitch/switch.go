@@ -174,7 +174,9 @@ type Switch struct {
 
 	outset outset
 	// review is nil unless a disk has proved old.
-	review    *review
+	review *review
+	// recovered is when the operator ended a halt, if that was since the outset.
+	recovered time.Time
 	orphanage orphanage
 	lost      lostForwards
 	timeouts  []onchain.Timeout

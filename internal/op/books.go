@@ -20,6 +20,9 @@ type WalletBooks struct {
 	Tip int32 `cbor:"3,keyasint"`
 }
 
+// ErrWalletRereads is the wallet's other answer to GetBooks.
+var ErrWalletRereads = Errorf(Unavailable, "the wallet is reading its history from the chain, and has yet to reach its end")
+
 // WalletTx is a mined transaction that spends or makes coins of the wallet.
 type WalletTx struct {
 	TxID     chainhash.Hash `cbor:"1,keyasint"`

@@ -116,12 +116,17 @@ func (w *Wallet) describe(id chainhash.Hash, tx *wire.MsgTx, unmined map[wire.Ou
 	return row
 }
 
-func (w *Wallet) books() *op.WalletBooks {
+// books refuses while a replay or a restore has left rows out. The coins lack the same transactions, so no difference would show it.
+func (w *Wallet) books() (*op.WalletBooks, *op.Error) {
 	books := &op.WalletBooks{Height: w.state.Height, Tip: w.source.Tip().Height}
+	replaying := slices.ContainsFunc(w.state.Refiling, func(f filing) bool { return f.Tx.Height > books.Height })
+	if replaying || w.state.Receive.LostFrom != nil && books.Tip-books.Height >= chain.FinalDepth {
+		return nil, op.ErrWalletRereads
+	}
 	for _, c := range w.coins {
 		if c.unspent() {
 			books.Held += c.Amount
 		}
 	}
-	return books
+	return books, nil
 }

@@ -334,7 +334,7 @@ func (w *Wallet) Call(call *group.Call) bool {
 		}
 		call.Reply(view)
 	case *op.GetBooks:
-		call.Reply(w.books())
+		call.Reply(answer(w.books()))
 	case *op.Withdraw:
 		call.Reply(answer(w.withdraw(request)))
 	case *op.ListWalletTxs:

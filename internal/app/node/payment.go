@@ -144,9 +144,17 @@ func (n *Node) GetPaymentByKey(ctx context.Context, r *op.FindKey) (*op.Payment,
 	}
 	payment, err := n.GetPayment(ctx, &op.GetPayment{Hash: hash})
 	if err == nil && payment.Key != r.Key { // A server may give one invoice twice.
-		return nil, op.Errorf(op.Conflict, "this key has paid nothing, and its invoice's payment %v belongs to another key", hash)
+		return nil, errAnotherKeys(payment)
 	}
 	return payment, err
+}
+
+// errAnotherKeys is for a key whose invoice another has tried. After a restore, both tries can be unknown.
+func errAnotherKeys(p *op.Payment) *op.Error {
+	if p.Status == op.PaymentUnknown {
+		return op.Errorf(op.OutcomeUnknown, "another key has also tried this key's invoice, and it is unknown whether payment %v was made", p.Hash)
+	}
+	return op.Errorf(op.Conflict, "this key has paid nothing, and its invoice's payment %v belongs to another key", p.Hash)
 }
 
 // GetPayment returns a payment that this node sent, as it is now.

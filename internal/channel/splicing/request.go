@@ -54,6 +54,9 @@ type request struct {
 	rest     retry
 }
 
+// Forgetful reports whether a lost state may have carried out a request of which there is no record.
+func (sp *Splicer) Forgetful() bool { return sp.host.Condition().Freshness == recovery.Stale }
+
 // RequestSplice queues a request. Repeating a key returns that request as it is now.
 func (sp *Splicer) RequestSplice(r *op.RequestSplice) (*op.Splice, *op.Error) {
 	if made := sp.byKey(r.Key); made != nil {
@@ -62,7 +65,7 @@ func (sp *Splicer) RequestSplice(r *op.RequestSplice) (*op.Splice, *op.Error) {
 	if done := FinishedSplice(sp.node.Store, sp.host.Alias(), r.Key); done != nil {
 		return done, nil
 	}
-	if sp.host.Condition().Freshness == recovery.Stale {
+	if sp.Forgetful() {
 		return nil, errSpliceForgotten
 	}
 	_, fee, err := sp.admitWithDefault(r)

@@ -92,14 +92,20 @@ func (s *shard) call(call *group.Call) {
 	}
 }
 
-// mayHaveSpliced reports whether a request is a splice that only a lost state could have a record of. Its channel is gone, and
-// not_found would say that nothing was spliced.
+// mayHaveSpliced reports whether a request is a splice that only a lost state could have a record of. Its channel is gone or stale, and
+// a refusal would say that nothing was spliced.
 func (s *shard) mayHaveSpliced(request any) bool {
 	if keyed, ok := request.(*op.Keyed); ok {
 		request = keyed.Request
 	}
 	r, ok := request.(*op.RequestSplice)
-	return ok && s.htlcSwitch.Forgetful() && !answersCalls(s.table.Use(r.Channel)) && !s.begun(r)
+	if !ok || s.begun(r) {
+		return false
+	}
+	if e := s.table.Use(r.Channel); answersCalls(e) {
+		return e.Splicer.Forgetful()
+	}
+	return s.htlcSwitch.Forgetful()
 }
 
 func answersCalls(e *entry) bool { return e != nil && e.Stored() && !e.Closed() && !e.Recovers() }

@@ -85,7 +85,7 @@ func (s *shard) startServices(old bool) {
 	proposals{&s.host}.start()
 	publicChannels{&s.host}.start(r)
 	rebalancer{&s.host}.start(r)
-	staleChannels{&s.host, &s.lost}.start(r, func() bool { return s.htlcSwitch.Forgetful() })
+	staleChannels{&s.host, &s.lost}.start(r, func() bool { return s.htlcSwitch.Forgetful() }, func() { s.htlcSwitch.Recovered() })
 	s.lost.start(r)
 	s.doubted.start(r)
 	s.shelf.start(r)

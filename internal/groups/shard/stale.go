@@ -17,13 +17,13 @@ type staleChannels struct {
 	lost *lostChannels
 }
 
-func (s staleChannels) start(r *service.Registry, forgetful func() bool) {
+func (s staleChannels) start(r *service.Registry, forgetful func() bool, recovered func()) {
 	service.Answer(r, func(*op.GetRecovery) *op.Recovery {
 		answer := s.progress()
 		answer.Forgetful = format.Active() >= 8 && forgetful()
 		return answer
 	})
-	service.Answer(r, s.recover)
+	service.Answer(r, func(*op.Recover) *op.Recovery { return s.recover(recovered) })
 	s.shareWatched(r)
 }
 
@@ -43,9 +43,10 @@ func (s staleChannels) shareWatched(r *service.Registry) {
 }
 
 // recover has each of them ask its peer to close.
-func (s staleChannels) recover(*op.Recover) *op.Recovery {
+func (s staleChannels) recover(recovered func()) *op.Recovery {
 	if s.trust.Halted {
 		s.trust.Lift()
+		recovered()
 		for e := range s.table.All() {
 			s.table.Touch(e)
 		}
