@@ -9,6 +9,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"harborlane.example/spliced/internal/cluster/replica"
 	"harborlane.example/spliced/internal/groups/group"
 )
@@ -53,9 +55,16 @@ func TestAShorterRecordOnASlowerLinkIsCommitted(t *testing.T) {
 				c.allSettled()
 				stalled, before := watchForStalls(t), c.settled(0)[0]
 				watched := time.After(20 * time.Second)
-				call(t, c.hosts[before.Leader], shard(0), &put{[]byte("key"), make([]byte, size)})
+				ctx, cancel := context.WithTimeout(t.Context(), patience)
+				defer cancel()
+				_, err := c.hosts[before.Leader].Call(ctx, shard(0), &put{[]byte("key"), make([]byte, size)})
 				<-watched
-				return !slices.ContainsFunc(c.hosts, func(h *replica.Host) bool { return h.Status()[0].Term > before.Term }), stalled.Load()
+				// Each election sends the record anew, so only a run with none can be held to a time.
+				held := !slices.ContainsFunc(c.hosts, func(h *replica.Host) bool { return h.Status()[0].Term > before.Term })
+				if held {
+					require.NoError(t, err)
+				}
+				return held, stalled.Load()
 			})
 		})
 	}

@@ -16,6 +16,10 @@ const callPatience = 20
 // callBytesPerTick gives a long call time to travel, or its repeats would fill the link.
 const callBytesPerTick = 512 << 10
 
+// A call of over longCall bytes may be crossing a slower link than that. So its patience doubles with each repeat, up to
+// longestCallPatience, or the repeats would hold up the acknowledgements that its own record needs.
+const longCall, longestCallPatience = 256 << 10, 16 * callPatience
+
 // Call is a request from this machine to a group, wherever that leads. As an Input it is made, and
 // repeated to each new leader until it is answered or cancelled.
 type Call struct {
@@ -27,6 +31,7 @@ type Call struct {
 	// id names the one sending that counts, and term is that of the leader that it went to.
 	id, term uint64
 	sent     int // the tick by which it should have left
+	extra    int // the ticks that the next sending waits beyond callPatience
 }
 
 // caller is what a leader knows of the calls from one life of another machine.
@@ -57,7 +62,7 @@ func (call *Call) Enter(c *Core) {
 func (r *replica) renumber(call *Call) {
 	delete(r.calls, call.id)
 	r.core.lastCall++
-	call.id, call.term = r.core.lastCall, r.leaderTerm
+	call.id, call.term, call.extra = r.core.lastCall, r.leaderTerm, 0
 	r.calls[call.id] = call
 }
 
@@ -76,7 +81,10 @@ func (r *replica) dispatch(call *Call) {
 		r.leadership.serve(call.Request, func(answer any) { r.answered(id, answer) })
 	} else {
 		body := codec.Pack(call.Request)
-		call.sent += len(body) / callBytesPerTick
+		call.sent += len(body)/callBytesPerTick + call.extra
+		if len(body) > longCall {
+			call.extra = min(2*(callPatience+call.extra), longestCallPatience) - callPatience
+		}
 		r.send(r.leader, callPacket, &exchange{Life: r.core.life, Term: call.term, ID: id, Body: body})
 	}
 }

@@ -76,4 +76,12 @@ func TestALongCallIsGivenTimeToTravel(t *testing.T) {
 	require.Equal(t, 1, sent)
 	w.run(time.Second, nil)
 	require.Equal(t, 2, sent)
+
+	// It has a second to travel, and then waits for 2, 4, 8 and 16 s, and 16 s from then on.
+	for i, wait := range []int{3, 5, 9, 17, 17} {
+		w.run(time.Duration(wait-1)*time.Second, nil)
+		require.Equal(t, 2+i, sent)
+		w.run(time.Second, nil)
+		require.Equal(t, 3+i, sent)
+	}
 }
