@@ -110,18 +110,12 @@ func (c *changing) whilePaying(change func()) (paid int, slowest time.Duration) 
 
 // insist repeats a payment for as long as its failure is retryable.
 func (c *changing) insist(from *phone, args ...string) *pb.Payment {
-	const exitRetry = 75
-	for deadline := time.Now().Add(clitest.Patience); ; time.Sleep(50 * time.Millisecond) {
-		r := from.Try(args...)
-		if r.Status == exitRetry && time.Now().Before(deadline) {
-			continue
-		}
-		var answer pb.KeysendResponse
-		if assert.Zero(c, r.Status, "%v: %s", args, r.Stderr) {
-			assert.NoError(c, protojson.Unmarshal([]byte(r.Stdout), &answer))
-		}
-		return answer.Payment
+	r := from.Insist(args...)
+	var answer pb.KeysendResponse
+	if assert.Zero(c, r.Status, "%v: %s", args, r.Stderr) {
+		assert.NoError(c, protojson.Unmarshal([]byte(r.Stdout), &answer))
 	}
+	return answer.Payment
 }
 
 func (c *changing) use(numbers ...int) {

@@ -47,8 +47,9 @@ func TestStoredFormatsAreSplitMidway(t *testing.T) {
 			t.Parallel()
 			w := newMidway(t, "", "")
 			w.finish(pinnedData(format), func() {
-				for _, shard := range []string{"0", "1", "0", "1", "2", "3"} {
-					w.anyHub().Text("cluster", "split", shard, "--wait", "--timeout", "3m")
+				for i, shard := range []string{"0", "1", "0", "1", "2", "3"} {
+					r := w.anyHub().Insist("cluster", "split", shard, "--key", fmt.Sprint("split ", i), "--wait", "--timeout", "3m")
+					require.Zero(t, r.Status, r.Stderr)
 				}
 			})
 		})
@@ -256,7 +257,21 @@ func (w *midway) mineUntilClosed(p *phone, ends ...*clitest.Machine) {
 			blocks = 1
 		}
 		w.Mine(blocks, ends...)
+		if slices.Contains(ends, w.hub[0]) && w.hub[0].Program == "" { // The releases do not say how far their shards have read.
+			for _, m := range w.hub {
+				awaitEveryGroup(m)
+			}
+		}
 	}
+}
+
+// awaitEveryGroup waits until all the groups that a hub machine leads have read the tip. Mine waits only for the wallet,
+// and a shard publishes nothing while it is behind, so one that reads more slowly than the wallet would never close a channel.
+func awaitEveryGroup(m *clitest.Machine) {
+	tip := float64(m.Height())
+	m.Until(m.Dir+" has read the tip", func() bool {
+		return metric(m, "spliced_block_height") == tip && metric(m, "spliced_blocks_behind") == 0
+	})
 }
 
 func (w *midway) mined(after int32) (txs []*wire.MsgTx) {

@@ -171,6 +171,18 @@ func (m *Machine) Background(args ...string) func() Result {
 // Try runs a command that may fail.
 func (m *Machine) Try(args ...string) Result { return m.Background(args...)() }
 
+// exitRetry is the status of a command that may be repeated.
+const exitRetry = 75
+
+// Insist is Try, repeated while the node says to retry and Patience lasts.
+func (m *Machine) Insist(args ...string) Result {
+	for deadline := time.Now().Add(Patience); ; time.Sleep(50 * time.Millisecond) {
+		if r := m.Try(args...); r.Status != exitRetry || time.Now().After(deadline) {
+			return r
+		}
+	}
+}
+
 // Text runs a command that must succeed.
 func (m *Machine) Text(args ...string) string {
 	m.Helper()
@@ -196,7 +208,7 @@ func (m *Machine) Refusal(args ...string) *pb.Error {
 	r := m.Try(append(args, "--json")...)
 	failure := &pb.Error{}
 	require.NoError(m, protojson.Unmarshal([]byte(r.Stderr), failure), "%+v", r)
-	require.Equal(m, map[bool]int{false: 1, true: 75}[failure.Retryable], r.Status)
+	require.Equal(m, map[bool]int{false: 1, true: exitRetry}[failure.Retryable], r.Status)
 	return failure
 }
 
