@@ -93,6 +93,23 @@ func TestASuspensionRightAfterDialIsNoticed(t *testing.T) {
 	require.Equal(t, resumed, c.Lookout().Sight(resumed).Awake)
 }
 
+func TestAServerThatIsDownDoesNotPassForPruned(t *testing.T) {
+	server := chaintest.NewFaulty(t, newRig(t, 0).url)
+	c, err := chain.Dial(t.Context(), chain.Config{URL: server.URL, Poll: time.Hour})
+	require.NoError(t, err)
+	defer c.Close()
+	tip := c.Tip().Height
+	for pruned, want := range map[bool]int32{false: tip, true: tip + 1} {
+		server.Set(chaintest.Fault{Pruned: pruned})
+		first, err := c.FirstServed(t.Context(), tip, tip+1)
+		require.NoError(t, err)
+		require.Equal(t, want, first)
+	}
+	server.Set(chaintest.Fault{Down: true})
+	_, err = c.FirstServed(t.Context(), tip, tip+1)
+	require.Error(t, err)
+}
+
 func TestAFallbackTakesOver(t *testing.T) {
 	for name, fault := range map[string]func(tip chain.Cursor) chaintest.Fault{
 		"down":    func(chain.Cursor) chaintest.Fault { return chaintest.Fault{Down: true} },

@@ -2,6 +2,7 @@ package chain
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"github.com/btcsuite/btcd/chainhash/v2"
@@ -33,10 +34,24 @@ func (c *Client) HeightSince(ctx context.Context, t time.Time) int32 {
 	return height
 }
 
-// Serves reports whether the server gives the block at a height, which a pruned one may not.
-func (c *Client) Serves(ctx context.Context, height int32) bool {
-	var hash chainhash.Hash
-	return c.rpc.Call(ctx, &hash, "getblockhash", height) == nil && c.rpc.Call(ctx, new(Hex), "getblock", &hash, 0) == nil
+// FirstServed returns the lowest height from first on whose block the server gives, or limit if it has pruned all below that.
+// A server that does not answer is an error.
+func (c *Client) FirstServed(ctx context.Context, first, limit int32) (int32, error) {
+	for at := first; first < limit; at = first + (limit-first)/2 {
+		var hash chainhash.Hash
+		if err := c.rpc.Call(ctx, &hash, "getblockhash", at); err != nil {
+			return 0, err
+		}
+		switch err := c.rpc.Call(ctx, new(Hex), "getblock", &hash, 0); {
+		case err == nil:
+			limit = at
+		case errors.As(err, new(*RPCError)) && !HasCode(err, CodeWarmingUp):
+			first = at + 1
+		default:
+			return 0, err
+		}
+	}
+	return limit, nil
 }
 
 // GuessHeightSince is HeightSince without a server.

@@ -24,6 +24,8 @@ At first a light phone was left with its first 20 addresses alone, and a tester'
 `init` now notes in `made.toml` that it could not check the height. The first start then needs a server, makes the same check before any group opens, and notes the result. If the Bitcoin node has pruned the birthday's block,
 the node bisects for the oldest block that is served, reads from there, and warns. That is left to the start because a server goes on pruning. See `TestTheFirstStartChecksARestoreHeightThatNoServerCould`.
 
+At first a server that failed during the search passed for pruned, for good. That start now fails, and can be repeated (`TestAServerThatIsDownDoesNotPassForPruned`).
+
 It costs such a phone its offline first start, and a pruned restore up to 20 more block downloads.
 
 ## What remains

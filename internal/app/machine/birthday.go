@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"sort"
 	"time"
 
 	"harborlane.example/spliced/internal/app/config"
@@ -45,7 +44,7 @@ func RestoreHeight(ctx context.Context, cfg *config.Config, seed keys.Root) (hei
 	}
 	defer source.Close()
 	first, answered := firstUse(ctx, cfg, seed, source)
-	if full, ok := source.(*chain.Client); ok && first < given && !full.Serves(ctx, int32(first)) {
+	if served, err := firstServed(ctx, source, first, given); err != nil || served > first {
 		return given, true, nil
 	}
 	return first, !answered || first > int64(source.Tip().Height)+1, nil
@@ -62,16 +61,27 @@ func (s Setup) restoreHeight(ctx context.Context, source Chain, log *slog.Logger
 	if tip := source.Tip().Height; height > int64(tip)+1 {
 		return 0, fmt.Errorf("the chain server is at height %d, so it cannot check wallet.restore_height yet; start again once it has caught up", tip)
 	}
-	if full, ok := source.(*chain.Client); ok && height < given && !full.Serves(ctx, int32(height)) {
-		born := height
-		height += int64(sort.Search(int(given-born), func(i int) bool { return full.Serves(ctx, int32(born)+int32(i)) }))
+	served, err := firstServed(ctx, source, height, given)
+	if err := cmp.Or(err, ctx.Err()); err != nil {
+		return 0, fmt.Errorf("cannot check wallet.restore_height with the chain server; start again: %w", err)
+	}
+	if served > height {
 		log.Warn("the chain server lacks the first blocks since the seed's birthday; to find any coins in them, restore again with a server that has them",
-			"birthday_height", born, "read_from", height)
+			"birthday_height", height, "read_from", served)
 	}
-	if err := ctx.Err(); err != nil {
-		return 0, err
+	return served, s.Dir.CheckedRestoreHeight(given, served)
+}
+
+// firstServed raises a height past the blocks that a Bitcoin node has pruned, but not past the given one.
+func firstServed(ctx context.Context, source Chain, height, given int64) (int64, error) {
+	full, ok := source.(*chain.Client)
+	if !ok {
+		return height, nil
 	}
-	return height, s.Dir.CheckedRestoreHeight(given, height)
+	ctx, cancel := context.WithTimeout(ctx, birthdayPatience)
+	defer cancel()
+	served, err := full.FirstServed(ctx, int32(height), int32(given))
+	return int64(served), err
 }
 
 func hasBirthday(cfg *config.Config, seed keys.Root) bool {
