@@ -99,6 +99,7 @@ Some earlier bugs have some of those names too. Those that are open are in [the 
 | [ci-1](ci-1-allocations-under-the-race-detector.md) | a count of allocations failed under the race detector |
 | [ci-2](ci-2-a-far-node-never-learns-of-a-channel.md) | a far node never learns of a public channel |
 | [ci-3](ci-3-a-spare-group-is-taken-for-blind.md) | the simulator takes a spare group's leader for blind |
+| [ci-4](ci-4-a-buyer-pays-for-a-closing-channel.md) | a buyer pays for a channel that the hub is closing |
 | [claims-1, suspects-11](claims-1-a-witness-decided-who-was-paid.md) | a witness decided who had an HTLC's money |
 | [claims-2, roots-7](claims-2-a-refunded-forward-was-repaid.md) | a hub repaid or conceded a forward whose payer it had refunded |
 | [claims-3](claims-3-two-spikes-burn-half-a-balance.md) | a phone that was off for a week burnt half of its balance in a short spike |
@@ -162,6 +163,8 @@ Some earlier bugs have some of those names too. Those that are open are in [the 
 | [daily-8](daily-8-a-restore-revives-a-stopped-webhook.md) | a restore revives a webhook that a rotation had stopped |
 | [dates-1](dates-1-an-invoice-dated-after-the-restore.md) | an invoice that is dated after the restore |
 | [disks-1, 3, 4, 5](disks-1-false-and-missed-proofs.md) | the halt on a proof came when it should not, and failed to when it should |
+| [draper-1 to draper-3, and fuller-5](draper-1-payments-that-fit-fail.md) | payments that fit their limit and their channels fail |
+| [draper-4](draper-4-a-wrong-clock-empties-the-graph.md) | ten seconds with a wrong clock empty the graph for an hour |
 | [edges-2](edges-2-a-burst-stops-a-channel.md) | a burst from lnd, or from a phone of 5e3de31, stops its channel in a dear market |
 | [edges-8](edges-8-lnd-closes-to-an-older-address.md) | lnd's close to a P2SH address stops the channel |
 | [edges-9](edges-9-lnd-after-a-reorg-of-its-opening.md) | after a reorg of one block under the hub's opening, lnd cannot pay over the channel |
@@ -212,6 +215,11 @@ Some earlier bugs have some of those names too. Those that are open are in [the 
 | [foreign-6](foreign-6-spendable-ignored-two-limits.md) | `spendable_msat` promised what a channel with another implementation refused |
 | [forwards-1](forwards-1-a-retry-is-taken-for-the-first-attempt.md) | a restored hub takes the claim of a retry for that of the attempt in its backup, and loses the forward |
 | [forwards-2](forwards-2-one-claim-collects-twice.md) | a restored hub collects two payers' HTLCs for one claim |
+| [fuller-1](fuller-1-a-restart-ends-the-search-of-the-mempool.md) | a node that restarts during its restore never looks in the mempool |
+| [fuller-2](fuller-2-a-second-restore-repeats-a-sweep.md) | a node that once came from its seed repeats `withdraw all` after a later restore |
+| [fuller-3](fuller-3-a-clock-is-put-right-while-the-node-runs.md) | a clock that is put right while the node runs leaves new invoices refused |
+| [fuller-4](fuller-4-a-returns-estimate-uses-up-the-limit.md) | a cancelled splice-in is not replaced, though half of its fee limit is left |
+| [fuller-6 and fuller-7](fuller-6-a-clock-goes-back-before-the-proof.md) | two more dates that a clock's step puts out of order |
 | [funds-1, returns-1, manual-4](funds-1-fees-past-their-limit.md) | withdrawals and openings paid fees that nobody had allowed |
 | [funds-2](funds-2-a-chain-of-bumps-stays-out-of-a-full-mempool.md) | the wallet's own bumps kept a withdrawal out of a full mempool |
 | [funds-3 and funds-7](funds-3-an-opening-under-way-is-not-counted.md) | a funding that was out for signatures was not counted |
@@ -409,6 +417,7 @@ Some earlier bugs have some of those names too. Those that are open are in [the 
 | [override-5](override-5-a-parked-forward-goes-by-a-younger-channel.md) | a forward that a backup has as parked is refunded, though a younger channel carried it |
 | [override-6](override-6-a-second-override-loses-a-gain.md) | a second override loses the entry of a collected forward |
 | [override-7](override-7-a-carried-first-payment-is-refunded.md) | a first payment is refunded while a known channel carries it |
+| [pages-1](pages-1-a-reorg-between-two-pages.md) | a reorg between two pages of `ListTransactions` repeats or omits a transaction |
 | [paths-1, paths-2, paths-5](paths-1-charges-that-lapse-too-soon-or-never.md) | faults in the charges that wait for a splice |
 | [paths-3, paths-4](paths-3-a-second-hub-is-passed-over.md) | a phone's second hub is passed over |
 | [payments-2](payments-2-a-phone-forwards.md) | a phone forwards any HTLC, so its hub can rob it |
@@ -564,7 +573,8 @@ Some earlier bugs have some of those names too. Those that are open are in [the 
 | [seed-retry-1](seed-retry-1-a-paid-invoice-read-failed.md) | after a restore from the seed, a paid invoice read `failed` |
 | [seed-retry-2](seed-retry-2-a-clock-step-hid-a-loss.md) | a clock that stepped back hid a close's loss from the export |
 | [seeds-9100082](seeds-9100082-a-prepaid-claim-is-the-payers-price.md) | the simulator held a prepaid claim to the wrong node's estimate |
-| [seeds-75066916](seeds-75066916-the-outside-check-met-a-known-wait.md) | the outside check met the wait of trails-4 |
+| [seeds-75066916](seeds-75066916-the-outside-check-met-a-known-wait.md) | a survivor that was down for a second vouched for nobody |
+| [seeds-240212729](seeds-240212729-the-check-wanted-a-replaced-splice-pending.md) | the outside check wanted a replaced splice to be pending |
 | [servers-2](servers-2-old-electrs-proofs.md) | no Merkle proof from electrs up to 0.11.0 was accepted |
 | [servers-3](servers-3-short-runs-ignore-the-fallback.md) | a phone ignored its fallback for the first 40 s of each run |
 | [servers-5](servers-5-a-metering-server-bans-the-phone.md) | a restore got a light phone banned by ElectrumX |
@@ -673,7 +683,9 @@ Some earlier bugs have some of those names too. Those that are open are in [the 
 | [unlisted-3](unlisted-3-a-payee-burns-a-hubs-timeouts.md) | a payee made a hub pay half of its timeouts to the miners |
 | [unlisted-4](unlisted-4-thefts-within-a-quota-count-for-nothing.md) | thefts within a channel's quota count for nothing |
 | [unlisted-5](unlisted-5-losses-that-stay-open.md) | losses to fees, reorgs and servers that stay open |
+| [unlisted-6, unlisted-2](unlisted-6-lost-revocations-punish-nobody.md) | a node cannot punish what was revoked in records that it has lost |
 | [unlisted-8](unlisted-8-a-deep-reorg-of-a-used-splice.md) | after a deep reorg, a channel cannot close on its old funding |
+| [unlisted-11](unlisted-11-a-node-that-is-off-cannot-claim.md) | a node that is off neither claims nor punishes |
 | [unlisted-13, unlisted-4, unlisted-5, unlisted-9, unlisted-24, unlisted-26, unlisted-35, unlisted-42, manual-5, manual-6](unlisted-13-cures-that-were-worse.md) | cures that were worse than their bugs |
 | [unlisted-14 and manual-9](unlisted-14-the-reserve-does-not-grow.md) | the anchor reserve did not grow with the channels |
 | [unlisted-15](unlisted-15-a-sale-costs-more-than-its-price.md) | a sale could cost the hub more than its price |
