@@ -28,7 +28,7 @@ func TestPinFormat(t *testing.T) {
 	}
 	w := newMidway(t, *pinWith, *pinWith)
 	clitest.Start(w.machines()...)
-	dir := filepath.Join("testdata", fmt.Sprint("format", formatOf(w.hub[0])))
+	dir := pinnedData(int(clitest.Answer[pb.GetClusterResponse](w.hub[0], "cluster", "status").Format))
 	require.NoDirExists(t, dir, "a format is pinned once")
 
 	earlier, pinned := t.TempDir(), t.TempDir()
