@@ -165,6 +165,9 @@ Some earlier bugs have some of those names too. Those that are open are in [the 
 | [disks-1, 3, 4, 5](disks-1-false-and-missed-proofs.md) | the halt on a proof came when it should not, and failed to when it should |
 | [draper-1 to draper-3, and fuller-5](draper-1-payments-that-fit-fail.md) | payments that fit their limit and their channels fail |
 | [draper-4](draper-4-a-wrong-clock-empties-the-graph.md) | ten seconds with a wrong clock empty the graph for an hour |
+| [draper-6](draper-6-a-restored-payer-says-failed-of-a-paid-one.md) | a restored payer says `failed` of a payment that its lost state made |
+| [draper-7](draper-7-an-export-during-a-replay-loses-rows.md) | an export during a replay loses rows |
+| [draper-8](draper-8-a-restored-node-refuses-a-splice-in-that-locked.md) | a restored node refuses a splice-in that has locked |
 | [edges-2](edges-2-a-burst-stops-a-channel.md) | a burst from lnd, or from a phone of 5e3de31, stops its channel in a dear market |
 | [edges-8](edges-8-lnd-closes-to-an-older-address.md) | lnd's close to a P2SH address stops the channel |
 | [edges-9](edges-9-lnd-after-a-reorg-of-its-opening.md) | after a reorg of one block under the hub's opening, lnd cannot pay over the channel |
@@ -210,6 +213,8 @@ Some earlier bugs have some of those names too. Those that are open are in [the 
 | [flakes-10](flakes-10-a-cheat-waits-as-long-as-its-test.md) | the tests of penalties on btcd fail now and then |
 | [flakes-11](flakes-11-a-child-keeps-the-lock.md) | a phone that has just stopped cannot start again, if its app is starting another program |
 | [flakes-12](flakes-12-an-old-failure-leaves-a-sound-server.md) | an old failure makes a node leave a sound chain server for a stalled one |
+| [flakes-13](flakes-13-blocks-outrun-a-shard.md) | a test's blocks outrun the shard that has to close a channel |
+| [flakes-14](flakes-14-repeats-of-a-long-call-fill-its-link.md) | the repeats of a long call fill a slow link |
 | [foreign-1, foreign-2, foreign-5](foreign-1-a-restored-hub-and-other-implementations.md) | a restored hub did not get what it needed from lnd and Core Lightning |
 | [foreign-3](foreign-3-a-busy-close-with-lnd-hangs.md) | a cooperative close of a busy channel with lnd hung |
 | [foreign-6](foreign-6-spendable-ignored-two-limits.md) | `spendable_msat` promised what a channel with another implementation refused |
