@@ -76,7 +76,8 @@ func (c *Channel) Share(all *onchain.Sharers) {
 		}
 	}
 	weight, coins := risk.Close{Outputs: len(c.commits.HTLCs())}.PackageWeight(), c.Backing.Worth
-	if r := c.resolver(); r != nil {
+	// Another channel asks, perhaps while this one waits for the curve in freeze. It then has no Closer yet, and counts as open.
+	if r := c.resolver(); r != nil && r.closer != nil {
 		if coins += r.closer.Coins(); r.closer.ClosedAs() != onchain.Unspent {
 			weight, claims = 0, r.closer.Claims()
 		}

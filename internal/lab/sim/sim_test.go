@@ -240,3 +240,11 @@ func TestAPaymentThatWaitedBesideASignedCloseIsNotCalledUnknown(t *testing.T) {
 	t.Parallel()
 	require.NoError(t, Run(860089, Options{Corner: "any"}).Err)
 }
+
+// In each, one of a phone's channels waits for the curve in the middle of its freeze, while another shares out the coins.
+func TestAChannelFreezesInTheTurnInWhichAnotherCloses(t *testing.T) {
+	t.Parallel()
+	for _, seed := range []uint64{138280000, 138281467} {
+		require.NoError(t, Run(seed, Options{Corner: "any"}).Err, seed)
+	}
+}
