@@ -165,6 +165,7 @@ Some earlier bugs have some of those names too. Those that are open are in [the 
 | [disks-1, 3, 4, 5](disks-1-false-and-missed-proofs.md) | the halt on a proof came when it should not, and failed to when it should |
 | [draper-1 to draper-3, and fuller-5](draper-1-payments-that-fit-fail.md) | payments that fit their limit and their channels fail |
 | [draper-4](draper-4-a-wrong-clock-empties-the-graph.md) | ten seconds with a wrong clock empty the graph for an hour |
+| [draper-5](draper-5-a-splice-out-is-spent-before-its-lock.md) | a splice-out is spent before its lock |
 | [draper-6](draper-6-a-restored-payer-says-failed-of-a-paid-one.md) | a restored payer says `failed` of a payment that its lost state made |
 | [draper-7](draper-7-an-export-during-a-replay-loses-rows.md) | an export during a replay loses rows |
 | [draper-8](draper-8-a-restored-node-refuses-a-splice-in-that-locked.md) | a restored node refuses a splice-in that has locked |
@@ -579,6 +580,7 @@ Some earlier bugs have some of those names too. Those that are open are in [the 
 | [seed-retry-2](seed-retry-2-a-clock-step-hid-a-loss.md) | a clock that stepped back hid a close's loss from the export |
 | [seeds-9100082](seeds-9100082-a-prepaid-claim-is-the-payers-price.md) | the simulator held a prepaid claim to the wrong node's estimate |
 | [seeds-75066916](seeds-75066916-the-outside-check-met-a-known-wait.md) | a survivor that was down for a second vouched for nobody |
+| [seeds-138280000](seeds-138280000-a-phone-crashes-as-two-channels-close.md) | a phone crashes when one channel freezes while another closes |
 | [seeds-240212729](seeds-240212729-the-check-wanted-a-replaced-splice-pending.md) | the outside check wanted a replaced splice to be pending |
 | [servers-2](servers-2-old-electrs-proofs.md) | no Merkle proof from electrs up to 0.11.0 was accepted |
 | [servers-3](servers-3-short-runs-ignore-the-fallback.md) | a phone ignored its fallback for the first 40 s of each run |
