@@ -8,6 +8,7 @@ import (
 	"harborlane.example/spliced/internal/htlc"
 	"harborlane.example/spliced/internal/ledger"
 	"harborlane.example/spliced/internal/ln"
+	"harborlane.example/spliced/internal/payer"
 )
 
 // An override may take a shard back to before an offer that it had acknowledged, and nobody would ever answer that forward. So each
@@ -169,8 +170,13 @@ func (sw *Switch) repeatPreimage(in htlcID, preimage *ln.Preimage) {
 // ResolvedOffBooks is Resolved for an offer that no channel has a record of. If it was paid, that took nothing from the balances that
 // the books have, which is a gain.
 func (sw *Switch) ResolvedOffBooks(o *htlc.Offer, outcome htlc.Outcome) {
-	if outcome.Preimage != nil {
+	switch {
+	case outcome.Preimage == nil:
+	case payer.IsGuess(o.Origin):
+		sw.cfg.Feed.Post(ledger.Guessed(sw.env.Now(), o.Channel, o.Hash, -o.Amount))
+	default:
 		sw.cfg.Feed.Post(ledger.Lost(sw.env.Now(), o.Channel, o.Hash, -o.Amount))
+		sw.KeepCopy(o.Origin, o.Expiry, outcome.Preimage) // as in Collect
 	}
 	sw.Resolved(o, outcome)
 }

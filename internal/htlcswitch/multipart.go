@@ -225,8 +225,8 @@ func (h *payerHost) Inquire(q payer.Inquiry) {
 }
 
 func (h *payerHost) Ended(hash ln.Hash, e payer.Ending) {
-	sw, p := (*Switch)(h), load[payment](h.env, hashKey(keyspace.Payments, hash))
-	switch {
+	sw := (*Switch)(h)
+	switch p := sw.payment(hashKey(keyspace.Payments, hash)); {
 	case p == nil || p.Status == op.PaymentSucceeded:
 	case e.Preimage != nil:
 		p.Preimage, p.Failure, p.Fee = *e.Preimage, nil, max(0, e.Sent-p.Amount)
@@ -234,6 +234,7 @@ func (h *payerHost) Ended(hash ln.Hash, e payer.Ending) {
 			p.Parts = e.Parts
 		}
 		sw.finish(p, op.PaymentSucceeded)
+	case p.Status == op.PaymentUnknown && p.Failure.Message == errMayBeFinished.Message: // A frozen channel's refusal says nothing of the lost state.
 	case e.Failure.Code != op.OutcomeUnknown:
 		p.Failure = reported(e.Failure)
 		sw.finish(p, op.PaymentFailed)

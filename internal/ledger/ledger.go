@@ -85,6 +85,11 @@ func Lost(at time.Time, channel ln.ShortID, hash ln.Hash, amount ln.Msat) *Posti
 	return &Posting{At: at, Kind: LossOrGain(amount), Channel: channel, Hash: hash, From: Channels, To: Others, Amount: amount}
 }
 
+// Guessed is Lost for an amount that a restored node had only guessed at. It corrects the rows of the lost state's closes.
+func Guessed(at time.Time, channel ln.ShortID, hash ln.Hash, amount ln.Msat) *Posting {
+	return &Posting{At: at, Kind: Close, Channel: channel, Hash: hash, From: Channels, To: Others, Amount: amount}
+}
+
 // FeeKept books what a hub has taken from a payment, as the price of the channel that carries it.
 func FeeKept(at time.Time, channel ln.ShortID, hash ln.Hash, amount ln.Msat) *Posting {
 	return &Posting{At: at, Kind: OpeningFee, Channel: channel, Hash: hash, From: Others, To: Channels, Amount: amount}

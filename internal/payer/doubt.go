@@ -20,6 +20,11 @@ import (
 // firstPartNumber leaves the numbers below it to doubtful offers.
 const firstPartNumber = 1 << 16
 
+// IsGuess reports whether an offer's origin is that of such a one.
+func IsGuess(origin []byte) bool {
+	return htlc.IsPart(origin) && htlc.ReadPart(origin).Number < firstPartNumber
+}
+
 var errInterrupted = op.Errorf(op.Unavailable, "the payment was under way when the node stopped")
 
 // errUnconfirmed is no failure, since the absent peer may have been paid.

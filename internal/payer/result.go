@@ -61,8 +61,7 @@ func (py *Payer) partPaid(p *payment, origin htlc.Part, preimage *ln.Preimage) {
 	if p.isRefund() {
 		p.Preimage = preimage
 	} else if p.Preimage == nil {
-		_, budget := p.left()
-		p.Preimage, p.Booked = preimage, max(p.Deliver, p.Budget-budget)
+		p.Preimage, p.Booked = preimage, p.expectedCost()
 		py.passOn(p.ID, Ending{Preimage: preimage, Sent: p.Booked, Parts: len(p.Parts)})
 	}
 }
@@ -209,6 +208,7 @@ func (py *Payer) conclude(p *payment) {
 	if !p.over() {
 		return
 	}
+	py.reviseGuesses(p)
 	final := !p.Doubted && !p.has(undecided)
 	due, _ := p.left()
 	switch {
@@ -244,16 +244,19 @@ func (py *Payer) rebook(p *payment) {
 	if spent == p.Booked {
 		return
 	}
-	// A row of the ledger belongs to the slot that its channel names, and the parts' channels may be in others.
-	here := py.cfg.Slots.OfKey(p.To.Hash[:]).Alias(0)
-	if p.Relay != nil {
-		here = p.ID.Channel
-	}
 	hash := p.To.Hash
 	if p.isRefund() {
 		hash = ln.Hash(p.To.Metadata)
 	}
-	py.cfg.Feed.Post(ledger.Lost(py.env.Now(), here, hash, spent-p.Booked))
+	py.cfg.Feed.Post(ledger.Lost(py.env.Now(), py.rowChannel(p), hash, spent-p.Booked))
 	p.Booked = spent
 	py.save(p)
+}
+
+// rowChannel is for a payment's rows of the ledger. A row belongs to the slot that its channel names, and the parts' channels may be in others.
+func (py *Payer) rowChannel(p *payment) ln.ShortID {
+	if p.Relay != nil {
+		return p.ID.Channel
+	}
+	return py.cfg.Slots.OfKey(p.To.Hash[:]).Alias(0)
 }
