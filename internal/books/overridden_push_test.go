@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"harborlane.example/spliced/internal/lab/openbugs"
 	"harborlane.example/spliced/internal/lab/rig"
 	"harborlane.example/spliced/internal/lnwire"
 	"harborlane.example/spliced/internal/op"
@@ -127,4 +128,53 @@ func TestAPaidNoteProvesNothingOnAnUnfundedChannelThatTakesItsID(t *testing.T) {
 	a.phone.Out.Inject(&lnwire.ArrivalAnswer{ArrivalID: result.ArrivalID, Note: result.Note})
 	a.Advance(time.Second)
 	require.False(t, rig.Ask[op.Recovery](a.hub, &op.GetRecovery{}).Halted)
+}
+
+func TestASlowNoteComesBeforeTheAgreementThatWouldRefundItsPayer(t *testing.T) {
+	a := newArrival(t, rig.Options{Alone: true}, rig.Options{})
+	a.hub.Restore(a.collectBehindThePayersBack())
+	a.phone.Far.Out.Release()
+	a.phone.Out.HoldAt(lnwire.TypeArrivalAnswer)
+	a.Advance(time.Second)
+	a.phone.Wire.Connect()
+	a.Advance(time.Second)
+	require.False(t, a.phone.Far.View().Online, "the channel agrees before the note has come")
+	for range 12 {
+		a.Heal()
+		a.Advance(time.Minute)
+		a.hub.Recover()
+		a.Mine(1)
+	}
+	require.Equal(t, pushed, a.delivered())
+	require.Equal(t, op.PaymentSucceeded, a.payment().Status)
+}
+
+func TestALateNoteDoesNotHaltARecoveredHubAgain(t *testing.T) {
+	a := newArrival(t, rig.Options{Alone: true}, rig.Options{})
+	backup := a.hub.Backup()
+	a.collect()
+	a.hub.Restore(backup)
+	a.payer.Wire.Connect()
+	a.Advance(time.Minute)
+	require.True(t, rig.Ask[op.Recovery](a.hub, &op.GetRecovery{}).Halted)
+	a.hub.Recover()
+	a.hub.Crash()
+	a.keepShowing(func(*lnwire.DebtNote) {})()
+	require.False(t, rig.Ask[op.Recovery](a.hub, &op.GetRecovery{}).Halted)
+	require.Equal(t, pushed, a.delivered())
+}
+
+func TestOpenBugANoteIsIgnoredOnceItsChannelIsArchived(t *testing.T) {
+	a := newArrival(t, rig.Options{}, rig.Options{})
+	backup := a.hub.Backup()
+	a.collect()
+	a.phone.Wire.Cut()
+	a.phone.Call(&op.Close{Channel: a.phone.Alias, Force: true})
+	a.Advance(time.Second)
+	a.hub.RollBack(backup)
+	a.hub.Recover()
+	a.Mine(130)
+	a.keepShowing(func(*lnwire.DebtNote) {})()
+	require.LessOrEqual(t, a.delivered(), pushed)
+	openbugs.Expect(t, "joiner-2", a.delivered() == pushed, "a phone with a note gets its payment", a.status())
 }

@@ -13,7 +13,7 @@ So the difference is a `close` row under the payment's hash. `ResolvedOffBooks` 
 
 **Cost.** The routing fees of parts that only the lost state knew are in the `close` rows, so such a relay's fee can read that much too high.
 
-**Tests.** `TestDoubtfulOffersCountOnlyForWhatWasDue` and `TestAFirstPaymentIsOneGainThoughItsRepeatFollowsThePreimage`. The latter forces the race's order with an override, since its first scene passed without the fix.
+**Tests.** `TestDoubtfulOffersCountOnlyForWhatWasDue`. bursar-3 has none: two scenes on the virtual clock missed its race, and passed without the fix. The finder's script, which had failed 5 runs of 10, passed 6 of 6.
 
 ## A payment that never failed
 

@@ -19,13 +19,11 @@ type firstHold struct {
 	preimage ln.Preimage
 }
 
-func newFirstHold(t *testing.T, alone bool) *firstHold { return firstHoldFor(t, alone, "newcomer") }
-
-func firstHoldFor(t *testing.T, alone bool, phone string) *firstHold {
+func newFirstHold(t *testing.T, alone bool) *firstHold {
 	terms := &lsps.Terms{MinFee: openingFee, FeePPM: 10_000, MaxPayment: 500_000_000, Spare: 200_000, MaxUnpaid: 10}
 	w, hub, phones := rig.Star(t, 1, 1, rig.Options{Shards: 2, Sell: terms, Alone: alone})
 	f := &firstHold{market: &market{World: w, hub: hub, payer: phones[0]}, preimage: sha256.Sum256([]byte("held"))}
-	f.join(phone)
+	f.join("newcomer")
 	w.Fund([]*rig.Node{f.phone}, 1_000_000)
 	order := f.order(op.OrderChannel{Amount: firstAmount, FeeLimit: firstAmount}).(*op.ChannelOrder)
 	f.request = &op.Pay{Key: "first", Payee: f.phone.ID, Hash: f.preimage.Hash(), Amount: firstAmount, Secret: [32]byte{1}, FinalDelta: 200, Hints: [][]ln.Hop{{order.Hint}}}

@@ -104,7 +104,7 @@ func (m *market) Reserve(id ln.NodeID, amount ln.Msat) (free func()) {
 func (m *market) TakeDebtNote(alias ln.ShortID, shown *lnwire.ArrivalAnswer) {
 	e := m.table.Use(alias)
 	if e.Guard.Freshness() != recovery.Stale {
-		m.receipts.lost.giveProof(e)
+		m.receipts.lost.proveByNote(e)
 	}
 	channel.TakeDebtNote(e.Channel, e.remote.conn, shown.Hash, shown.Note)
 }

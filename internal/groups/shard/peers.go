@@ -132,6 +132,7 @@ func (s *shard) up(link peer.Link, dialled string) {
 		s.vouch(r)
 	}
 	s.storage.returnBlob(r)
+	s.buyer.ShowNotes(r.id, r.conn)
 	s.lost.connected(r)
 	for _, e := range s.table.UseAll(r) {
 		e.Connect(r.conn)

@@ -18,15 +18,19 @@ import (
 
 // testify takes a channel that has turned out to have had a later state.
 func (s *lostChannels) testify(e *entry) {
-	if format.Active() >= 8 && channel.ProvesDiskOld(e.Channel) {
-		s.giveProof(e)
+	if format.Active() < 8 || !channel.ProvesDiskOld(e.Channel) {
+		return
 	}
-}
-
-func (s *lostChannels) giveProof(e *entry) {
 	if proof, first := e.Guard.Testify(s.trust.Trust); first {
 		s.table.Touch(e)
 		s.prove((*letters.ProvedStale)(&proof))
+	}
+}
+
+// proveByNote is testify for a debt note. A push changes no commitment, so the peer's agreement since an earlier proof is no sign of a further restore.
+func (s *lostChannels) proveByNote(e *entry) {
+	if _, first := e.Guard.Testify(s.trust.Trust); first {
+		s.prove(&letters.ProvedStale{Unexplained: s.htlcSwitch.Proofs() == 0})
 	}
 }
 

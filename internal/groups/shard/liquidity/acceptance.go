@@ -125,11 +125,28 @@ func (s *acceptor) sendAcceptances() (due time.Time) {
 			s.forget(a)
 		} else if conn != nil && conn != a.sentOn && (!a.Note.IsReceipt() || !s.isOpen(a)) {
 			a.sentOn, a.sentAt = conn, s.shared.Tip
-			send(s.peers, a.Peer, &lnwire.ArrivalAnswer{ArrivalID: a.ArrivalID, Preimage: &a.Preimage, Note: a.Note, Sources: a.Sources})
+			send(s.peers, a.Peer, a.answer())
 			s.peers.Flush(a.Peer)
 		}
 	}
 	return due
+}
+
+func (a *acceptance) answer() *lnwire.ArrivalAnswer {
+	return &lnwire.ArrivalAnswer{ArrivalID: a.ArrivalID, Preimage: &a.Preimage, Note: a.Note, Sources: a.Sources}
+}
+
+// ShowNotes comes before a connection's channel_reestablish. A hub that has lost a push would take that for
+// a confirmation of its disk, and refund the payer.
+func (s *Buyer) ShowNotes(hub ln.NodeID, conn *channel.Conn) {
+	if s.acceptor == nil {
+		return
+	}
+	for _, a := range s.acceptor.accepted {
+		if a.Peer == hub && a.Note != nil && !a.Note.IsReceipt() {
+			conn.Out = append(conn.Out, a.answer())
+		}
+	}
 }
 
 func (s *acceptor) receiveResult(from ln.NodeID, m *lnwire.ArrivalResult) {

@@ -23,6 +23,8 @@ type Buyer struct {
 	shared    *channel.Env
 	peers     Peers
 	inquiries []*inquiry
+	// acceptor is nil on a hub.
+	acceptor *acceptor
 }
 
 // StartBuyer returns a shard's Buyer. A hub's refuses every request.
@@ -32,7 +34,8 @@ func StartBuyer(r *service.Registry, env group.Env, shared *channel.Env, peers P
 	if !shared.Coordinator {
 		service.OnMessage(r, s.receiveAnswer)
 		r.OnStep(service.Prepare, s.tickInquiries)
-		(&acceptor{Buyer: s, invoices: invoices}).start(r)
+		s.acceptor = &acceptor{Buyer: s, invoices: invoices}
+		s.acceptor.start(r)
 	}
 	return s
 }
