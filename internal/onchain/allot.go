@@ -138,7 +138,10 @@ func (t *turn) lot(held heldCoin, holder *demand) lot {
 	l := lot{coin: held.Coin, holder: holder, rival: t.rival(held)}
 	l.signed = signed && l.rival != nil && held.Rival == nil
 	l.ample = last.Fee >= t.dear().Fee(last.Weight)
-	l.fresh = l.signed && holder != nil && last.Claims > 0 && !t.missed(last, 1) && (l.ample || holder.rate <= last.Rate)
+	l.fresh = l.signed && holder != nil && last.Claims > 0 && !t.missed(last, 1) && (last.Fee >= t.FeeRate.Fee(last.Weight) || holder.rate <= last.Rate)
+	if l.signed && t.childIsHealthy() {
+		l.fresh, l.ample = true, true
+	}
 	return l
 }
 
@@ -207,7 +210,7 @@ func (t *turn) batchDemand(p purse, spends []spend) *demand {
 	if len(spends) == 0 || !t.mayHaveCoins(q) {
 		return nil
 	}
-	if d.rate = t.raise(q, q.weightWith(1)).Rate; !t.triedDear(q) {
+	if d.rate = t.raise(q, q.weightWith(1)).Rate; t.underbid(q) {
 		d.rate = min(d.rate, withMargin(t.dear()))
 	}
 	if d.prepaid < t.dear() || slices.ContainsFunc(spends, t.lastChance) {
@@ -218,7 +221,12 @@ func (t *turn) batchDemand(p purse, spends []spend) *demand {
 
 // latentDemand is for the claims that would follow a published commitment.
 func (t *turn) latentDemand() *demand {
-	owed := slices.DeleteFunc(slices.Collect(t.atStake), func(h *HTLC) bool { return h.Offered })
+	var owed []*HTLC
+	for i := range t.snap.HTLCs {
+		if h := &t.snap.HTLCs[i]; !h.Offered && t.state.HTLCs[i].Preimage != nil && !t.isDust(h) && risk.WorthBatching(h.Amount, t.FeeRate) {
+			owed = append(owed, h)
+		}
+	}
 	if len(owed) == 0 || !t.Published() {
 		return nil
 	}
@@ -265,6 +273,13 @@ func (t *turn) ourChild() (q quote, published bool) {
 		}
 	}
 	return q, false
+}
+
+// childIsHealthy reports whether a child is new, and so near the dear market that it will probably follow it.
+func (t *turn) childIsHealthy() bool {
+	q, published := t.ourChild()
+	last := t.state.Bids[q.id]
+	return published && t.blocksPassedOver() <= wallet.StallBlocks && withMargin(q.tx(last.Weight).Reaches(last.Fee)) >= t.dear()
 }
 
 // childIsStuck reports whether blocks have passed over a child that does not pay the dear market.

@@ -120,7 +120,7 @@ func (t *turn) strongest(q quote, f funds) funds {
 	f.coins = slices.SortedStableFunc(slices.Values(f.coins), func(a, b wallet.Coin) int { return cmp.Compare(b.Amount, a.Amount) })
 	for n := len(f.coins); n > 1 && reach(n-1, f.available-f.coins[n-1].Amount) > reach(n, f.available); n-- {
 		least := last.Fee
-		if last.Claims != q.claims {
+		if last.Claims != q.claims || q.weightWith(n-1) < last.Weight {
 			least = last.paid().Outbid(q.weightWith(n - 1))
 		}
 		if left := f.available - f.coins[n-1].Amount; last.Claims > 0 && left < least || left < t.floor(q, f.coins[:n-1]) {

@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"harborlane.example/spliced/internal/bolt3"
+	"harborlane.example/spliced/internal/lab/openbugs"
 	"harborlane.example/spliced/internal/lab/rig"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/onchain"
@@ -58,7 +59,8 @@ func bestAllotment(debts []debt, coins []ln.Sat, market ln.FeeRate) ln.Sat {
 
 // scramble plays two to four closes whose hubs begin their windows at different times of a spike. The phone may have bumped a commitment
 // in a first rise, and may miss its first runs. It returns what the phone saves, and the bestAllotment in a market that is dearer by a margin.
-func scramble(t *testing.T, r *rand.Rand, lie int) (saved, best ln.Sat) {
+func scramble(t *testing.T, seed uint64) (saved, best ln.Sat) {
+	r, lie := rand.New(rand.NewPCG(seed, 5)), seed%2*(seed/2%uint64(len(lies)-1)+1) // Even seeds have honest servers.
 	peak := ln.SatPerVByte(float64(40 + r.IntN(120)))
 	amounts := make([][]ln.Sat, 2+r.IntN(3))
 	for i := range amounts {
@@ -120,7 +122,9 @@ func scramble(t *testing.T, r *rand.Rand, lie int) (saved, best ln.Sat) {
 			}
 		}
 	}
-	return saved, bestAllotment(debts, coins, 21*peak/20)
+	best = bestAllotment(debts, coins, 21*peak/20)
+	t.Logf("seed %d, lie %d: saved %d of %d", seed, lie, saved, best)
+	return saved, best
 }
 
 // A phone knows neither the future nor which server lies, so single seeds fall short. See journal/planning-coins.md for the rates.
@@ -134,11 +138,16 @@ func TestAPhoneSavesNearlyAsMuchAsTheBestAllotmentOfItsCoins(t *testing.T) {
 	for seed := range uint64(*sieges / 2) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			lie := int(seed % 2 * (seed/2%uint64(len(lies)-1) + 1))
-			saved, best := scramble(t, rand.New(rand.NewPCG(seed, 5)), lie)
-			t.Logf("seed %d, lie %d: saved %d of %d", seed, lie, saved, best)
+			saved, best := scramble(t, seed)
 			possible[seed%2].Add(int64(best))
 			missed[seed%2].Add(int64(max(0, best-saved)))
 		})
 	}
+}
+
+// One server gives half of the market's rate. Two coins of 135,843 sat in all could pay for three of four claims.
+func TestOpenBugScarceCoinsSaveLessThanTheyCould(t *testing.T) {
+	t.Parallel()
+	saved, best := scramble(t, 175)
+	openbugs.ExpectOver(t, "potter-9", best-saved, 0, 1_777_831, "a phone's coins save all that they can pay for")
 }

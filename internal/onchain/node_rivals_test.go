@@ -267,3 +267,76 @@ func TestAClaimOutbidsABatchThatWasGivenUp(t *testing.T) {
 	w.Mine(1)
 	require.True(t, w.minedSpendOf(w.outputOf(large, booty)))
 }
+
+func TestAnEstimateThatRisesWithinARunDoesNotPoolTwoClaimsCoins(t *testing.T) {
+	t.Parallel()
+	amounts := []ln.Sat{booty, booty - 1000}
+	w := owed(t, rig.Options{}, 1, 0, []ln.Sat{11_250, 11_250}, amounts[:1], amounts[1:])
+	w.phone.Stop()
+	w.publishInCalm(siegeCalm)
+	w.Mine(4)
+	w.Chain.SetFeeRate(ln.SatPerVByte(30))
+	w.lie = w.Chain.FeeRate
+	w.runBriefly(false, func() { w.lie = func() ln.FeeRate { return ln.SatPerVByte(55) } })
+	w.Mine(1)
+	for i, p := range w.prizes {
+		require.True(t, w.minedSpendOf(w.outputOf(p, amounts[i])))
+	}
+}
+
+func TestAClaimThatNeedsTwoCoinsGetsThemWhileItCanStillOutbidBoth(t *testing.T) {
+	t.Parallel()
+	saved, best := scramble(t, 1191)
+	require.Equal(t, best, saved)
+	require.NotZero(t, saved)
+}
+
+// besideAnUnminedClose has the first of two published commitments mined, after a run in that market.
+func besideAnUnminedClose(t *testing.T, satPerVByte float64, coin, first, second ln.Sat) (*siege, wire.OutPoint) {
+	w := owed(t, rig.Options{}, 1, 0, []ln.Sat{coin}, []ln.Sat{second}, []ln.Sat{first})
+	w.phone.Stop()
+	w.publishInCalm(siegeCalm)
+	w.lie = w.Chain.FeeRate
+	w.Chain.SetFeeRate(ln.SatPerVByte(satPerVByte))
+	w.runBriefly(false, func() {})
+	w.hurry(w.prizes[1])
+	return w, w.outputOf(w.prizes[1], first)
+}
+
+func TestAClaimDoesNotWaitForAnUnminedCloseOfItsOwnSize(t *testing.T) {
+	t.Parallel()
+	w, payment := besideAnUnminedClose(t, 60, 25_000, 300_000, 400_000)
+	w.Mine(1)
+	w.runBriefly(false, func() {})
+	w.Mine(1)
+	require.True(t, w.minedSpendOf(payment))
+}
+
+func TestAClaimThatCanWaitLeavesAHealthyChildItsCoin(t *testing.T) {
+	t.Parallel()
+	for _, amount := range []ln.Sat{45_000, 300_000} {
+		w, payment := besideAnUnminedClose(t, 50, 500_000, amount, 600_000)
+		market := ln.SatPerVByte(55)
+		w.Chain.SetFeeRate(market)
+		for range 8 {
+			w.Mine(1)
+			w.runBriefly(false, func() {})
+		}
+		require.True(t, w.minedSpendOf(payment))
+		for _, claim := range w.Chain.Spenders(payment) {
+			require.LessOrEqual(t, claim.Fee, market.Fee(claimWeight))
+		}
+	}
+}
+
+func TestAClaimBesideAnotherCloseGetsAheadOfARisingMarket(t *testing.T) {
+	t.Parallel()
+	w, payment := besideAnUnminedClose(t, 40, 20_000, 900_000, 50_000)
+	w.Mine(1)
+	for range 4 {
+		w.runBriefly(false, func() {})
+		w.Chain.SetFeeRate(w.Chain.FeeRate() * 104 / 100)
+		w.Mine(runGap)
+	}
+	require.True(t, w.minedSpendOf(payment))
+}

@@ -71,14 +71,20 @@ type lot struct {
 	// rival is the transaction that spends it, if any. signed says that this is the holder's.
 	rival  *wallet.Rival
 	signed bool
-	// fresh says that the holder's is its last bid of this run, and ample that it pays the dear market.
+	// fresh says that the next block may be the first to take the holder's, and ample that it pays the dear market.
 	fresh, ample bool
 }
 
-// spares reports whether a demand that can wait leaves another's new transaction its chance. To replace that costs both fees.
-func (d *demand) spares(l lot) bool {
-	return l.fresh && d.runs > 0 && (l.ample || l.holder.whole().value >= d.whole().value)
+// spares reports whether a demand that can wait leaves another's new transaction its chance, since to replace that costs both fees.
+// Only one that has no transaction out yet takes the coin of a lesser one that may not be mined. None passes its budget before its last two runs.
+func (d *demand) spares(l lot, out bool) bool {
+	if whole := d.whole(); d.reachOf(l) == signedCoins && d.runs > 1 && !d.latent && l.rival.Outbid(whole.with(1).Weight) > whole.limit {
+		return true
+	}
+	return l.fresh && d.runs > 0 && (out || l.ample || l.holder.whole().value >= d.whole().value)
 }
+
+func (d *demand) hasSigned(l lot) bool { return l.holder == d && l.signed }
 
 // offer is what a demand would pay with some coins.
 type offer struct {
@@ -86,19 +92,30 @@ type offer struct {
 	// funds is what the coins can pay, and wanted what the demand would like to.
 	funds, wanted ln.Sat
 	rivals        rivals
+	// own is what it has signed with them itself.
+	own feebump.Bid
+}
+
+func (o offer) floor(tx feebump.Tx) ln.Sat {
+	if o.own.Fee > tx.Replaces.Fee {
+		tx.Replaces = o.own
+	}
+	return o.rivals.floor(tx)
 }
 
 func (d *demand) offer(lots []lot, rate ln.FeeRate) offer {
 	o := offer{lots: lots}
 	for _, l := range lots {
 		o.funds += l.coin.Amount
-		if l.holder != d || !l.signed {
+		if d.hasSigned(l) {
+			o.own = feebump.Bid{Fee: l.rival.Fee, Weight: l.rival.Weight}
+		} else {
 			o.rivals = o.rivals.with(l.rival)
 		}
 	}
 	whole := d.whole()
 	tx := whole.with(len(lots))
-	o.wanted = max(min(tx.Needs(rate), whole.limit), min(o.rivals.floor(tx), whole.value))
+	o.wanted = max(min(tx.Needs(rate), whole.limit), min(o.floor(tx), whole.value))
 	return o
 }
 
@@ -106,7 +123,7 @@ func (d *demand) offer(lots []lot, rate ln.FeeRate) offer {
 func (d *demand) saves(o offer, market ln.FeeRate) ln.Sat {
 	for _, p := range slices.Backward(d.parts) {
 		tx := p.with(len(o.lots))
-		floor := o.rivals.floor(tx)
+		floor := o.floor(tx)
 		if len(o.lots) > 0 && max(tx.Needs(market), floor) <= min(o.wanted, o.funds-p.change, max(p.limit, min(floor, p.value))) {
 			return p.value
 		}
@@ -125,10 +142,11 @@ type planner struct {
 func (p *planner) pick(d *demand, free []lot, rate ln.FeeRate) (best offer) {
 	var kept, pool []lot
 	var others [signedCoins + 1][]lot
+	out := slices.ContainsFunc(free, d.hasSigned)
 	for _, l := range free {
-		if r := d.reachOf(l); r == ownCoins && l.signed {
+		if d.hasSigned(l) {
 			kept = append(kept, l)
-		} else if !d.spares(l) {
+		} else if r := d.reachOf(l); !d.spares(l, out) {
 			others[r] = append(others[r], l)
 		}
 	}
@@ -173,9 +191,14 @@ const (
 	delayShare = 10
 )
 
-// waits reports whether a demand sits out this run. One that is behind a latent demand does, until its last two runs.
+// latentFactor is how much larger a latent demand must be to hold up a claim. Its commitment may never be mined in the spike, and fees may rise meanwhile.
+const latentFactor = 4
+
+// waits reports whether a demand sits out this run. One that is behind such a latent demand does, until its last two runs.
 func waits(order []*demand, i int) bool {
-	return order[i].runs > 1 && slices.ContainsFunc(order[:i+1], (*demand).isLatent)
+	d := order[i]
+	outweighs := func(other *demand) bool { return other.latent && other.whole().value >= latentFactor*d.whole().value }
+	return d.latent || d.runs > 1 && slices.ContainsFunc(order[:i], outweighs)
 }
 
 func (d *demand) isLatent() bool { return d.latent }

@@ -91,22 +91,23 @@ func (t *turn) ceiling(q quote, f funds) ln.FeeRate {
 		return t.seconded()
 	case t.canWait(q):
 		return shared
-	case t.Sharers.Weight == 0:
+	case t.doubted() == 0 || t.Sharers.Weight == 0 || q.lastRun:
 		return 0
-	case t.doubted() > withMargin(t.seconded()) && !q.lastRun && (!t.missed(last, 1) || last.Rate < shared): // Until a block shows that the coins are too few for all.
-		return max(shared, t.seconded())
-	case q.claims == 0 || t.triedDear(q):
+	case t.missed(last, 1) && last.Rate >= shared: // A block has shown that the coins are too few for all, and they can still save one.
+		if t.underbid(q) {
+			return max(shared, withMargin(t.dear()))
+		}
 		return 0
-	case q.lastRun:
-		return max(shared, withMargin(t.dear()))
+	case t.doubted() <= withMargin(t.seconded()):
+		return max(shared, t.dear())
 	}
-	return max(shared, t.dear())
+	return max(shared, t.seconded())
 }
 
-// triedDear reports whether a claim has paid every estimate. Only a miss at that rate calls for more.
-func (t *turn) triedDear(q quote) bool {
+// underbid reports whether a claim with time to spare has yet to pay a doubted estimate, so that its miss does not call for a doubling.
+func (t *turn) underbid(q quote) bool {
 	last := t.state.Bids[q.id]
-	return last.Fee > 0 && last.Fee >= t.dear().Fee(last.Weight)
+	return q.claims > 0 && !q.lastRun && last.Fee < t.doubted().Fee(last.Weight)
 }
 
 // shown is the market's rate for a batch that may have to leave claims out. It follows a doubted estimate only step by step, as blocks

@@ -26,3 +26,11 @@ Each takes a phone with two or more closes, and fees that rise to 100 sat/vB. In
 6. `TestAClaimThatCanWaitGivesTheCoinToOneInItsLastRun`
 7. `TestASmallClaimWaitsWhileALargerOnesCommitmentMayYetBeMined`
 8. `TestAChildGetsTheCoinOfAnotherThatIsStuck`
+
+potter-3, potter-4 and potter-6 were also played on real processes, the last with two claim windows that end 60 blocks apart. Each lost its payment in one order of the channels before the planner, and in neither with it.
+
+## What is left: potter-9
+
+Coins that barely cover the claims can still save less than the best allotment would. The planner chooses coins, but each close still prices its own bid, and the plan only approximates that.
+Beside a server that lies, a bid under the market uses up a run, and one over it uses up money. The phone also cannot know when a hub will begin a window.
+`TestOpenBugScarceCoinsSaveLessThanTheyCould` shows one case. A planner that also set the fees might narrow this, and was not tried.
