@@ -12,3 +12,9 @@ CI can make such a load itself, since it began six packages that each take every
 **Not mended.** A host that other programs starve still fails the lab's tests, and under the race detector `TestTwentyFourMachines`, which failed twice at a load of over 500.
 
 `TestASlowMachineSaysSoAndGivesUpItsLeads` also failed once under the race detector, at a load over 200: the slow machine had no lead left to hand over. Its groups were in terms up to 5, so elections probably took them. It passed 5 runs on the idle host, and was not changed.
+
+## Later
+
+`TestNewUsersArePaidAndDoctoredOnesAreNot` missed its bump again on a loaded host. The lab itself ordered the bump 2 s late, and the hub released it within 3 s of that.
+The workload's `mine_s` gave both 3.5 s, so it was a limit on speed. It now gives them 27.5 s. The audit still requires a transaction of its own for the bump, at the ordered rate and before the settlement is mined.
+That test and `TestRealRunPassesAndDoctoredOnesDoNot` each take 24 s longer.
