@@ -36,6 +36,10 @@ The play at first forgot that a claim must outbid its own earlier bid too, and s
 The older property test found two losses in 2,400 seeds. In 604 a liar's rise had one claim take the coin of another that was about to be mined. In 1537 a batch dropped its small coins, and was then 40 sat short of replacing itself.
 [A tester](bugs/hooper-1-the-planner-was-too-eager.md) found three more faults, so the last two rows' rules are now narrower.
 
+Over 2,000 seeds the old rules miss 9.3%, and the final ones 1.8%. With honest servers that is 8.1% and 1.3%. The planner saves more in 374 seeds, and less in 39. The rules were tuned on the same seeds.
+Before the tester's finds it missed 1.1% and 0.3%, and the test's bound of 1% for honest servers dates from then. Its default 60 seeds keep that bound, and the 2,000 do not.
+These markets never rise during a window, so they do not show what a wait can lose.
+
 Not built: one transaction for several channels' claims. It would serve them all in one run, but any of their hubs could void it, and the books charge each fee to one channel.
 
 ## Cost
