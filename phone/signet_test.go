@@ -8,6 +8,7 @@ import (
 	"encoding/hex"
 	"errors"
 	"net"
+	"os"
 	"path/filepath"
 	"strings"
 	"sync/atomic"
@@ -140,7 +141,11 @@ func TestTheFirstStartChecksARestoreHeightThatNoServerCould(t *testing.T) {
 		found := filepath.Join(w.Root, name)
 		server.Set(c.atInit)
 		door.shut.Store(true)
-		require.NoError(t, phone.Restore(found, c.chain, phrase, w.Height()-2))
+		given, pruned := w.Height()-2, len(c.later.PrunedBlocks) > 0
+		if pruned {
+			given = 5 // just before the coin
+		}
+		require.NoError(t, phone.Restore(found, c.chain, phrase, given))
 		server.Set(c.later)
 		door.shut.Store(false)
 		for range 2 {
@@ -150,6 +155,11 @@ func TestTheFirstStartChecksARestoreHeightThatNoServerCould(t *testing.T) {
 				return wallet.GetBalance().GetSpendableSat() == 70_000
 			})
 			require.NoError(t, p.Close())
+		}
+		if pruned {
+			note, err := os.ReadFile(filepath.Join(found, "data", "made.toml"))
+			require.NoError(t, err)
+			require.Contains(t, string(note), "lowered_to = 5\n", "the node must not need the blocks that are pruned next")
 		}
 	}
 }

@@ -80,6 +80,7 @@ Some earlier bugs have some of those names too. Those that are open are in [the 
 | [bridges-3](bridges-3-a-bump-cancels-the-peers-splice.md) | a bump of Core Lightning's splice cancels it, at the hub's cost |
 | [bridges-4](bridges-4-a-cheap-splice-keeps-the-channel-offline.md) | a splice under Core Lightning's mempool minimum takes the channel offline for 90 s |
 | [brute-1 to brute-5, warden-2](brute-1-payments-that-can-be-routed-fail.md) | payments that can be routed within their fee limit fail for good |
+| [bursar-1 to bursar-3](bursar-1-a-doubtful-offer-was-booked-as-a-part.md) | a restored hub booked its guesses |
 | [cashier-1, cashier-2, cashier-4 and cashier-5](cashier-1-paying-ahead.md) | paying ahead for a channel lost money, and was undone |
 | [cashier-3](cashier-3-a-retry-during-a-block.md) | a restored hub repeated an opening's push if the retry came while it read a block |
 | [cashier-6](cashier-6-a-replacements-request-is-in-the-way.md) | the next splice cannot take the place of a replacement that has brought a coin |
@@ -270,8 +271,10 @@ Some earlier bugs have some of those names too. Those that are open are in [the 
 | [hint-1](hint-1-an-invoice-just-after-a-first-payment.md) | an invoice that is made just after a first payment can never be paid |
 | [hints-1](hints-1-a-second-wait-after-a-closing-hint.md) | a payment waits twice after a hint to a closing channel |
 | [history-1](history-1-a-peer-that-will-not-splice.md) | a peer that will not splice grows its penalty history without limit |
+| [hooper-1](hooper-1-the-planner-was-too-eager.md) | the planner took coins, capped bids and held claims back too readily |
 | [hunches-3](hunches-3-a-restored-light-phone-repeats-addresses.md) | a restored light phone repeated addresses |
 | [interop](interop-lnds-node-key.md) | A test with lnd fails now and then with `no_route` |
+| [joiner-1 to joiner-3](joiner-1-holes-in-the-proof-by-a-debt-note.md) | holes in the proof by a debt note |
 | [joints-1](joints-1-a-recall-stops-the-channel.md) | a phone that signed first recalls its coin, and its channel then carries nothing |
 | [joints-2](joints-2-a-splice-in-withdrawn-at-its-quote.md) | a withdrawn splice-in whose limit was its quote is never replaced, if its end has no balance |
 | [joints-3](joints-3-a-replacement-under-the-least-size.md) | `accept.min_channel_sat` refuses the replacement of a withdrawn splice |
@@ -565,6 +568,7 @@ Some earlier bugs have some of those names too. Those that are open are in [the 
 | [ruses-6](ruses-6-an-early-close-is-not-paid-for.md) | the early close for a held forward is published, and never paid for |
 | [ruses-7](ruses-7-an-early-close-is-over-its-own-limit.md) | under about 450,000 sat, an early close already costs more than the hub will pay |
 | [ruses-8](ruses-8-early-closes-wait-for-coins.md) | many early closes wait for coins until the rise has passed them |
+| [saddler-1](saddler-1-a-pruning-server-strands-a-restore.md) | a restore is stuck once its pruned server prunes further |
 | [sawyer-1](sawyer-1-a-coin-that-is-out-never-reaches-a-claim.md) | a coin in one close's cheap transaction never reached another's claim |
 | [scribe-1](scribe-1-a-repeated-splice-is-charged-again.md) | a repeated splice is charged again |
 | [scribe-2 and scribe-3](scribe-2-coins-for-the-reserve-refuse-a-spend.md) | the coins that were to be cut for the reserve had a spend refused |

@@ -22,7 +22,7 @@ At first a light phone was left with its first 20 addresses alone, and a tester'
 ## A server that is away at `init`, or has pruned
 
 `init` now notes in `made.toml` that it could not check the height. The first start then needs a server, makes the same check before any group opens, and notes the result. If the Bitcoin node has pruned the birthday's block,
-the node bisects for the oldest block that is served, reads from there, and warns. That is left to the start because a server goes on pruning. See `TestTheFirstStartChecksARestoreHeightThatNoServerCould`.
+the node keeps the given height, and warns with the oldest block that is served. Reading from that block was built and [undone](saddler-1-a-pruning-server-strands-a-restore.md). See `TestTheFirstStartChecksARestoreHeightThatNoServerCould`.
 
 At first a server that failed during the search passed for pruned, for good. That start now fails, and can be repeated (`TestAServerThatIsDownDoesNotPassForPruned`).
 
@@ -30,7 +30,7 @@ It costs such a phone its offline first start, and a pruned restore up to 20 mor
 
 ## What remains
 
-A height that is too high still hides coins in blocks that the server has pruned, or older coins of a seed with no birthday (`TestOpenBugARestoreHeightThatIsTooHighHidesOlderCoins`).
+A height that is too high still hides older coins if the server has pruned the birthday's block, or older coins of a seed with no birthday (`TestOpenBugARestoreHeightThatIsTooHighHidesOlderCoins`).
 An unspent coin leaves no trace in later blocks, so only the earlier ones or the UTXO set can show it. With no birthday the only bound is block 1, which is the default: a height is the user's order not to read so far.
 btcd looks up an unspent output only by its outpoint, so with a pruned btcd no fix is possible. Bitcoin Core's `scantxoutset` could find such coins. That was not built, since we cannot run that program to try it.
 

@@ -67,9 +67,11 @@ func (s Setup) restoreHeight(ctx context.Context, source Chain, log *slog.Logger
 	}
 	if served > height {
 		log.Warn("the chain server lacks the first blocks since the seed's birthday; to find any coins in them, restore again with a server that has them",
-			"birthday_height", height, "read_from", served)
+			"birthday_height", height, "oldest_served", served, "read_from", given)
+		// The oldest block is the next to be pruned, and a node that still needs it then is stuck.
+		height = given
 	}
-	return served, s.Dir.CheckedRestoreHeight(given, served)
+	return height, s.Dir.CheckedRestoreHeight(given, height)
 }
 
 // firstServed raises a height past the blocks that a Bitcoin node has pruned, but not past the given one.
