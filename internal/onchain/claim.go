@@ -145,7 +145,9 @@ func (t *turn) sweep(s spend, patient ln.Sat) {
 	if s.Terms != nil && s.Terms.Bonded && !t.timesOut(s.output) {
 		q.prepaid = t.fairPrepaid() // it may rise as far as the prepaid claim that it replaces
 	}
-	q.due = max(q.due, min(s.share, s.Amount/contestShare))
+	if t.Height > s.At { // A reorg that mines the commitment again raises the tip, but has passed over no penalty.
+		q.due = max(q.due, min(s.share, s.Amount/contestShare))
+	}
 	if s.share > 0 { // However late the cheat was found, a block must have had the chance to take the penalty.
 		t.penalizedAt[s.OutPoint] = cmp.Or(t.penalizedAt[s.OutPoint], t.state.Bids[q.id].Height, t.Height)
 		t.heldUp = t.heldUp || t.Height >= s.At+penaltyPatience && t.Height > t.penalizedAt[s.OutPoint]

@@ -2,6 +2,7 @@ package onchain_test
 
 import (
 	"encoding/binary"
+	"slices"
 	"testing"
 	"time"
 
@@ -237,4 +238,21 @@ func TestEveryHTLCOfARowOfHistoryIsPunished(t *testing.T) {
 	w.hub.Crash()
 	w.force(cheat)
 	w.punishedWith(cheat, 2*eachWay)
+}
+
+func TestReorgsThatMineARevokedCommitmentAgainRaiseNoPenaltyOnItsHTLCs(t *testing.T) {
+	t.Parallel()
+	w := newTown(t)
+	cheat := w.revoke()[0].Tx
+	index := slices.IndexFunc(cheat.TxOut, func(out *wire.TxOut) bool { return ln.Sat(out.Value) == stake })
+	penalties := func() int { return len(w.Chain.Spenders(wire.OutPoint{Hash: cheat.TxHash(), Index: uint32(index)})) }
+	w.force(cheat)
+	require.Equal(t, 1, penalties())
+	for range 5 {
+		require.NoError(t, w.Chain.Reorg(w.Now(), 1, cheat))
+		w.hub.See()
+		w.Advance(time.Second)
+	}
+	require.Equal(t, 1, penalties(), "no block could have held the first")
+	w.punished(cheat)
 }
