@@ -584,7 +584,10 @@ Some earlier bugs have some of those names too. Those that are open are in [the 
 | [seed-retry-2](seed-retry-2-a-clock-step-hid-a-loss.md) | a clock that stepped back hid a close's loss from the export |
 | [seeds-9100082](seeds-9100082-a-prepaid-claim-is-the-payers-price.md) | the simulator held a prepaid claim to the wrong node's estimate |
 | [seeds-75066916](seeds-75066916-the-outside-check-met-a-known-wait.md) | a survivor that was down for a second vouched for nobody |
+| [seeds-138279766](seeds-138279766-reorgs-doubled-a-penalty.md) | each reorg doubled the fee of a penalty on an HTLC |
 | [seeds-138280000](seeds-138280000-a-phone-crashes-as-two-channels-close.md) | a phone crashes when one channel freezes while another closes |
+| [seeds-138280883](seeds-138280883-our-close-of-a-younger-channel-with-no-peer-storage.md) | a restored node loses its own force-close if the peer keeps no backup |
+| [seeds-138281351](seeds-138281351-the-check-takes-a-claim-for-lighter.md) | the simulator takes a claim for lighter than it is |
 | [seeds-240212729](seeds-240212729-the-check-wanted-a-replaced-splice-pending.md) | the outside check wanted a replaced splice to be pending |
 | [servers-2](servers-2-old-electrs-proofs.md) | no Merkle proof from electrs up to 0.11.0 was accepted |
 | [servers-3](servers-3-short-runs-ignore-the-fallback.md) | a phone ignored its fallback for the first 40 s of each run |
