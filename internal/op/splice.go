@@ -48,7 +48,7 @@ type RequestSplice struct {
 	Total ln.Sat `cbor:"15,keyasint,omitzero"`
 	// SwapIn takes only deposits to swap-in addresses.
 	SwapIn bool `cbor:"16,keyasint,omitzero"`
-	// ByRule says that a treasury rule or the rebalancing of a routing peer has made it, and no caller.
+	// ByRule says that a treasury rule, a renewal or the rebalancing of a routing peer has made it, and no caller.
 	ByRule bool `cbor:"17,keyasint,omitzero"`
 }
 

@@ -54,7 +54,7 @@ func (s renewals) review(channels []*entry) {
 func (s renewals) renew(e *entry, feeLimit ln.Sat) {
 	s.table.Touch(e)
 	key := fmt.Sprintf("renewal-%v-%d", e.Alias, s.shared.Height/renewalPeriod)
-	if _, err := e.Splicer.RequestSplice(&op.RequestSplice{Key: key, Channel: e.Alias, Amount: splice.MinOutput, FeeLimit: feeLimit, Mode: op.SpliceAuto}); err != nil {
+	if _, err := e.Splicer.RequestSplice(&op.RequestSplice{Key: key, Channel: e.Alias, Amount: splice.MinOutput, FeeLimit: feeLimit, Mode: op.SpliceAuto, ByRule: true}); err != nil {
 		s.complain(e.remote, "a channel's penalty history is past its limit, and the channel cannot be spliced", "channel", e.Alias.String(), "reason", err.Message)
 	}
 }
