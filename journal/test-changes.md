@@ -786,3 +786,27 @@ A model that did not write the changes read them: every change to an existing te
 
 The reader did not review new tests, or check that any fails without its fix. It ran most of the changed tests once, but not the sieges, the rival closes, `payer` or the other corners.
 No second model has read its own changes to older tests: that condition in `checkBooks`, and a count of earlier payments in `lostPaymentToAKeeper`, for which its older callers give none.
+
+### After 172e49cb
+
+A model that did not write the changes read every change to an existing test, to the lab and to `check/`, from 172e49cb to f297924b. No rule of the simulator changed.
+**Six checks are looser, and stay so.** The reader changed none.
+
+| Test | What changed | Verdict |
+| --- | --- | --- |
+| The lab's workload `small` | `mine_s` is 30 in place of 6 | **Its timing was changed after a failure,** with no replacement as strict. The old value did limit speed. But a bump may now take 27.5 s, and the settlement is mined after the traffic has ended |
+| The check's close of a sold channel | It waits until the phone has a balance, and is skipped if it never has one | **Looser than it need be.** The old one could raise a false alarm, but this one no longer aims at the window of ci-4, which it found. A test in the rig covers that |
+| The check's `pending` | The hub may show 0 after a replacement that lacks the channel | The old rule contradicted the fix of miller-1. The manual gained that sentence with the change |
+| The check's `tokens` | The listed sum may pass the limit by the fees of its withdrawals' children | The old rule contradicted the manual. The new one allows a child's whole fee, where the manual says the token's share |
+| `TestAShorterRecordOnASlowerLinkIsCommitted` | A stalled run with an election is played again, even if its call failed | It would now excuse the failure that found flakes-14. A pass still needs a commit with no election, and a virtual-clock test holds the fix |
+| `TestStoredFormatsAreSplitMidway` | A split is retried for a minute, and mining waits for every shard | The old test was wrong, since the refusal says to retry. The limit in blocks and the checks of the money are unchanged |
+
+The other changes are as strict, or stricter. The check starts no process while its chain is cut, as it always meant to, and gives 0.4.0 none of 0.3.0's allowances.
+Each expected failure that was removed has a plain successor. That of stale-3 has 20 repayments in place of 40, which is the new limit. Those of light-1 and sifter-3 now need an ElectrumX, and a plain test has the cured scenes.
+Three tests of sharing coins have a real second close, and two fail without it. The third passes without it, as it did without the field that it replaces.
+
+The model that tested the books changed five rules of its own checker, which is not in this repository. Those for an entry with no amount, a cheap standard splice and a status that 0.3.0 lacks stand.
+**Two gave way to the code, and not to the manual.** A forward that is unsigned when the phone's link ends fails with no hold or wake, an exception that F5 lacks.
+And the wallet's sums may fall short of its coins by any amount up to those that channels have reserved, whether or not a splice is signed.
+
+The reader ran only the three tests of sharing. It did not review new tests, or check that the successors fail without their fixes.
