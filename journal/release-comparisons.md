@@ -170,7 +170,7 @@ With `--no-foreground` the first row took 1,339 us, against 1,258 in runs that a
 ## 0.5.0 against 0.4.0
 
 These are all the runs of `harbor.toml --hub-cores 6` at full size and `load` 1 that got past their set-up, on hosts of 32 cores. Those that did not are [harbor-1](bugs/harbor-1-a-list-of-pushes-stops-the-control-group.md).
-The two releases did not run alternately, so the difference is only an estimate. Each run carried 5,441 payments a second, and every balance was exact.
+Except for the last run of 7a9505e0 and that of b7648a12, the two releases did not run on one host, so the difference is only an estimate. Each run carried 5,441 payments a second, and every balance was exact.
 
 | Commit | Cores' wait for their host | CPU per payment | p99 clear / splicing | Verdict |
 | --- | --- | --- | --- | --- |
@@ -182,8 +182,12 @@ The two releases did not run alternately, so the difference is only an estimate.
 | 6f66fcc8 | 43 s | 683 us | 716 / 895 ms | Passed |
 | 79bd793d | 474 s | 729 us | 862 / 1,169 ms | **Failed** its splicing p99 |
 | d73673d9 | 734 s | 728 us | 839 / 1,036 ms | **Failed** its splicing p99 |
+| 7a9505e0 | 379 s | 695 us | 658 / 706 ms | Passed |
+| b7648a12 | 855 s | 739 us | Not kept / 1,057 ms | **Failed** its splicing p99 |
+| 463922c6 | 45 s | 736 us | 778 / 998 ms | Passed, by 2 ms |
 
-On like hosts that suggested a cost of 4 to 8% of the hub's CPU. Runs that alternated on one host do not bear it out. They are all below, in their order, at full size, and every balance was exact.
+So on this workload the fixes cost 4 to 12% of the hub's CPU, and most of the margin of its splicing p99. That has not been traced.
+Other workloads, which alternated on one host, show no such cost. They are all below, in their order, at full size, and every balance was exact.
 
 | Workload | Commit | Cores' wait for their host | CPU per payment | p99 clear / splicing | Peak memory |
 | --- | --- | --- | --- | --- | --- |

@@ -292,8 +292,8 @@ func TestAClaimThatNeedsTwoCoinsGetsThemWhileItCanStillOutbidBoth(t *testing.T) 
 }
 
 // besideAnUnminedClose has the first of two published commitments mined, after a run in that market.
-func besideAnUnminedClose(t *testing.T, satPerVByte float64, coin, first, second ln.Sat) (*siege, wire.OutPoint) {
-	w := owed(t, rig.Options{}, 1, 0, []ln.Sat{coin}, []ln.Sat{second}, []ln.Sat{first})
+func besideAnUnminedClose(t *testing.T, satPerVByte float64, coin, first ln.Sat, second ...ln.Sat) (*siege, wire.OutPoint) {
+	w := owed(t, rig.Options{}, 1, 0, []ln.Sat{coin}, second, []ln.Sat{first})
 	w.phone.Stop()
 	w.publishInCalm(siegeCalm)
 	w.lie = w.Chain.FeeRate

@@ -10,14 +10,14 @@ Each ranked bug of 0.4.0 is fixed unless this table names it. Rank 1 is the wors
 | Rank | Bugs | Fixed | Narrowed, and still open | Given up | Not reached |
 | --- | --- | --- | --- | --- | --- |
 | 1 | 41 | 41 |  |  |  |
-| 2 | 122 | 87 | unlisted-7, push-1, stale-3, light-1, unlisted-22, known-25, relay-1, stale-1 | backups-8, servers-16, servers-7, light-2, unlisted-15, reserve-2, known-22, unlisted-4, unlisted-13, manual-6, unlisted-24, manual-5, manual-24, known-4, unlisted-19, known-21, surge-2, unlisted-27, unlisted-29, unlisted-30, unlisted-31, window-3, money-5, known-5, operator-11, unlisted-5, unlisted-8 |  |
+| 2 | 122 | 87 | push-1, unlisted-22, relay-1 | unlisted-7, stale-1, stale-3, light-1, known-25, backups-8, servers-16, servers-7, light-2, unlisted-15, reserve-2, known-22, unlisted-4, unlisted-13, manual-6, unlisted-24, manual-5, manual-24, known-4, unlisted-19, known-21, surge-2, unlisted-27, unlisted-29, unlisted-30, unlisted-31, window-3, money-5, known-5, operator-11, unlisted-5, unlisted-8 |  |
 | 3 | 67 | 61 |  | payments-4, unlisted-36, unlisted-37, field-5, unlisted-40, manual-17 |  |
-| 4 | 63 | 43 | seams-1 | joints-2, wallet-11, suspects-22, unlisted-28, unlisted-33, unlisted-47, probe-4, vault-5, unlisted-42, unlisted-43, manual-16, manual-18 | unlisted-48, known-10, known-26, flakes-2, flakes-3, flakes-9, unlisted-23 |
+| 4 | 63 | 43 |  | seams-1, joints-2, wallet-11, suspects-22, unlisted-28, unlisted-33, unlisted-47, probe-4, vault-5, unlisted-42, unlisted-43, manual-16, manual-18 | unlisted-48, known-10, known-26, flakes-2, flakes-3, flakes-9, unlisted-23 |
 
 A bug is given up if a cure was built and failed or was worse than the bug, or if its file shows that no cure is possible. Many were narrowed first, and only their rest is given up. Most failed cures were small, so a larger design may still work.
 A narrowed bug has a rest whose cure nobody has tried. Of those not reached, known-10, known-26 and unlisted-48 could not be reproduced, and unlisted-23 is traced to a lack of CPU.
 
-The models that attacked those fixes named their finds archive, auction, beacon, bidder, cashier, chandler, cooper, courier, daily, disks, ferry, fringe, gate, glazier, gleaner, keeper, ledger, majority, mason, miller, notary, paths, porter, potter, purse, receipt, restore, sawyer, scribe, sifter, signal, steward, tally, tanner, thatcher, trails, trust, usher, warden, watch, weaver and witness.
+The models that attacked those fixes named their finds archive, auction, beacon, bidder, bursar, cashier, chandler, cooper, courier, daily, disks, draper, ferry, fringe, fuller, gate, glazier, gleaner, hooper, joiner, keeper, ledger, majority, mason, miller, notary, paths, porter, potter, purse, receipt, restore, saddler, sawyer, scribe, sifter, signal, steward, tally, tanner, thatcher, trails, trust, usher, warden, watch, weaver, witness and wright.
 Some earlier bugs have some of those names too. Those that are open are in [the known issues](../../docs/known-issues.md). The report of witness-1 was lost before anybody had fixed or recorded it.
 
 ## Every file
@@ -81,6 +81,7 @@ Some earlier bugs have some of those names too. Those that are open are in [the 
 | [bridges-4](bridges-4-a-cheap-splice-keeps-the-channel-offline.md) | a splice under Core Lightning's mempool minimum takes the channel offline for 90 s |
 | [brute-1 to brute-5, warden-2](brute-1-payments-that-can-be-routed-fail.md) | payments that can be routed within their fee limit fail for good |
 | [bursar-1 to bursar-3](bursar-1-a-doubtful-offer-was-booked-as-a-part.md) | a restored hub booked its guesses |
+| [bursar-4](bursar-4-an-unsigned-forward-wakes-nobody.md) | a forward that is unsigned when its payee leaves wakes nobody |
 | [cashier-1, cashier-2, cashier-4 and cashier-5](cashier-1-paying-ahead.md) | paying ahead for a channel lost money, and was undone |
 | [cashier-3](cashier-3-a-retry-during-a-block.md) | a restored hub repeated an opening's push if the retry came while it read a block |
 | [cashier-6](cashier-6-a-replacements-request-is-in-the-way.md) | the next splice cannot take the place of a replacement that has brought a coin |
@@ -586,6 +587,8 @@ Some earlier bugs have some of those names too. Those that are open are in [the 
 | [seeds-75066916](seeds-75066916-the-outside-check-met-a-known-wait.md) | a survivor that was down for a second vouched for nobody |
 | [seeds-138279766](seeds-138279766-reorgs-doubled-a-penalty.md) | each reorg doubled the fee of a penalty on an HTLC |
 | [seeds-138280000](seeds-138280000-a-phone-crashes-as-two-channels-close.md) | a phone crashes when one channel freezes while another closes |
+| [seeds-138280356](seeds-138280356-a-renewal-spent-the-reserve.md) | a hub's reserve ran out, and a renewal had spent some of it |
+| [seeds-138280402](seeds-138280402-the-check-counted-a-fulfill-that-never-arrived.md) | the simulator counted a fulfill that never arrived |
 | [seeds-138280883](seeds-138280883-our-close-of-a-younger-channel-with-no-peer-storage.md) | a restored node loses its own force-close if the peer keeps no backup |
 | [seeds-138281351](seeds-138281351-the-check-takes-a-claim-for-lighter.md) | the simulator takes a claim for lighter than it is |
 | [seeds-240212729](seeds-240212729-the-check-wanted-a-replaced-splice-pending.md) | the outside check wanted a replaced splice to be pending |
@@ -761,3 +764,4 @@ Some earlier bugs have some of those names too. Those that are open are in [the 
 | [wiles-2](wiles-2-a-parked-commitment-after-a-slow-rise.md) | a revoked, bloated commitment still robs the hub if fees rise after the payment |
 | [wiles-3](wiles-3-an-early-close-gives-a-false-reason.md) | the early close for a rise comes unannounced, for nothing, and with a false reason |
 | [witness-2](witness-2-a-second-copy-drops-relayed-letters.md) | an override that lost nothing dropped letters during a move |
+| [wright-1 to wright-4](wright-1-what-the-planner-still-gets-wrong.md) | what the planner of coins still gets wrong |
