@@ -13,8 +13,4 @@ CI can make such a load itself, since it began six packages that each take every
 
 `TestASlowMachineSaysSoAndGivesUpItsLeads` also failed once under the race detector, at a load over 200: the slow machine had no lead left to hand over. Its groups were in terms up to 5, so elections probably took them. It passed 5 runs on the idle host, and was not changed.
 
-## Later
-
-`TestNewUsersArePaidAndDoctoredOnesAreNot` missed its bump again on a loaded host. The lab itself ordered the bump 2 s late, and the hub released it within 3 s of that.
-The workload's `mine_s` gave both 3.5 s, so it was a limit on speed. It now gives them 27.5 s. The audit still requires a transaction of its own for the bump, at the ordered rate and before the settlement is mined.
-That test and `TestRealRunPassesAndDoctoredOnesDoNot` each take 24 s longer.
+The bump was missed once more, under the race detector at a load of about 200. We raised the workload's `mine_s` from 6 to 30, and undid that: the settlement was then mined after the traffic had ended, so the test was less strict.

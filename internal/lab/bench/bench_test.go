@@ -35,7 +35,7 @@ func TestMain(m *testing.M) {
 	os.Exit(m.Run())
 }
 
-// small has a little of everything, and no limit that a busy machine could break. mine_s is such a limit, for the bump.
+// small has a little of everything, and no limit that a busy machine could break.
 const small = `
 seed = 5
 duration_s = 8
@@ -46,7 +46,7 @@ flow = [
   {from = "all", to = "all", rate = 10, amount_sat = [500, 20_000, 50_000]},
   {from = "all", to = "merchants", rate = 2, amount_sat = 700, hold_s = 0.2, reject_share = 0.4},
 ]
-splice = [{at_s = 1.5, requests = 6, bumps_s = [2.5], mine_s = 30}]
+splice = [{at_s = 1.5, requests = 6, bumps_s = [2.5], mine_s = 6}]
 chain = {block_s = 0.4}
 limits = {pause_ms = 60_000, extra_txs = 9}
 `
@@ -322,7 +322,7 @@ var doctorings = []struct {
 	{"was not broadcast by mine_s", func(r *record.Run) { find(r.Orders, func(o record.Order) bool { return o.Round == 1 }).FeeRate *= 2 }},
 	{"was not broadcast by mine_s", func(r *record.Run) {
 		for i := range r.Chain.Txs {
-			r.Chain.Txs[i].At += 30 * time.Second
+			r.Chain.Txs[i].At += 6 * time.Second
 		}
 	}},
 	{"Only 5 of the 6", func(r *record.Run) { r.Splices[0].Changes = nil }},
