@@ -810,3 +810,9 @@ The model that tested the books changed five rules of its own checker, which is 
 And the wallet's sums may fall short of its coins by any amount up to those that channels have reserved, whether or not a splice is signed.
 
 The reader ran only the three tests of sharing. It did not review new tests, or check that the successors fail without their fixes.
+
+Another model that did not write the changes read those from f297924b to 66803fd9, and that of `TestPinFormat` in f7285184. It ran no test. The lab and `check/` are unchanged.
+**One more test is looser, with a cause.** The case `pruned` of `TestTheFirstStartChecksARestoreHeightThatNoServerCould` gave a height that was too high, and required the coin to be found. It now gives a right height, and requires that this is kept.
+The old case asked for nothing false: it gave way when its fix was undone for saddler-1. The new one would catch that fix's return, though its server never prunes further. The old scene is open again under unlisted-22, whose expected failure has no pruned server. The other two cases are unchanged.
+`TestPinFormat` was wrong, and is as strict. It named a pin by the directory's label, which stays at 7, so it could not pin format 8. It still replaces no pin.
+`besideAnUnminedClose` takes more payments, and its older callers keep their amounts and assertions.
