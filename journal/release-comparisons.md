@@ -187,7 +187,7 @@ Except for the last run of 7a9505e0 and that of b7648a12, the two releases did n
 | 463922c6 | 45 s | 736 us | 778 / 998 ms | Passed, by 2 ms |
 
 So on this workload the fixes cost 4 to 12% of the hub's CPU, and most of the margin of its splicing p99. That has not been traced.
-Other workloads, which alternated on one host, show no such cost. They are all below, in their order, at full size, and every balance was exact.
+Other workloads, which alternated on one host, show little cost in CPU. At like waits, e788a4d7 took 2% more than 0.4.0 on `rush.toml`, and its p99 was 5 to 25% longer. They are all below, in their order, at full size, and every balance was exact.
 
 | Workload | Commit | Cores' wait for their host | CPU per payment | p99 clear / splicing | Peak memory |
 | --- | --- | --- | --- | --- | --- |
@@ -197,6 +197,12 @@ Other workloads, which alternated on one host, show no such cost. They are all b
 | | 3a7a5266 | 7 s | 583 us | 745 / 769 ms | 4,513 MB |
 | | 7a9505e0 | 1 s | 580 us | 732 / 730 ms | 4,287 MB |
 | | 3a7a5266 | 2 s | 576 us | 732 / 754 ms | 4,325 MB |
+| The same, on another host | 7a9505e0 | 1,595 s | 800 us | **46% of payments failed** | 4,155 MB |
+| | e788a4d7 | 273 s | 614 us | **1,187 / 1,218 ms** | 4,455 MB |
+| | 7a9505e0 | 282 s | 599 us | 950 / **1,006 ms** | 4,331 MB |
+| | e788a4d7 | 27 s | 635 us | **1,015** / 956 ms | 4,393 MB |
+| | 7a9505e0 | 4 s | 626 us | 815 / 840 ms | 4,360 MB |
+| | e788a4d7 | 2 s | 638 us | 908 / 883 ms | 4,611 MB |
 | `restart-storm.toml --hub-cores 6` | 7a9505e0 | 91 s | 940 us | 764 / **1,183 ms** | 3,645 MB |
 | | 3a7a5266 | 11 s | 906 us | 644 / 730 ms | 3,351 MB |
 | | 7a9505e0 | 28 s | 950 us | 648 / 692 ms | 3,238 MB |
@@ -204,7 +210,7 @@ Other workloads, which alternated on one host, show no such cost. They are all b
 | `slow-disk.toml --hub-cores 8` | 7a9505e0 | 14 s | 630 us | 940 / 998 ms | 4,719 MB |
 | | 7607bddd | 41 s | 623 us | 1,001 / 1,052 ms | 4,915 MB |
 
-Only the bold figure is over its file's limit. After the power cut of `slow-disk.toml`, 0.4.0 converged in 18.6 s and 53 payments failed, and 7607bddd converged in 13.6 s with none.
+Only the bold figures are over their file's limit. After the power cut of `slow-disk.toml`, 0.4.0 converged in 18.6 s and 53 payments failed, and 7607bddd converged in 13.6 s with none.
 One more run of 7607bddd, whose cores waited 1,584 s for their host, also passed. But it took 27.8 s to converge, and 36,506 payers gave up.
 `three-candidates.toml --scale 0.01` passed at 7607bddd, with 265 us for a payment and a splicing p99 of 680 ms.
 

@@ -790,7 +790,7 @@ No second model has read its own changes to older tests: that condition in `chec
 ### After 172e49cb
 
 A model that did not write the changes read every change to an existing test, to the lab and to `check/`, from 172e49cb to f297924b. No rule of the simulator changed.
-**Six checks are looser, and stay so.** The reader changed none.
+**Six checks were looser.** The change to `small` has been undone, and the other five stay so.
 
 | Test | What changed | Verdict |
 | --- | --- | --- |

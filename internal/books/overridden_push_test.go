@@ -178,3 +178,41 @@ func TestOpenBugANoteIsIgnoredOnceItsChannelIsArchived(t *testing.T) {
 	require.LessOrEqual(t, a.delivered(), pushed)
 	openbugs.Expect(t, "joiner-2", a.delivered() == pushed, "a phone with a note gets its payment", a.status())
 }
+
+func TestANoteDoesNotHideTheProofOfASecondRestore(t *testing.T) {
+	a := newArrival(t, rig.Options{Alone: true}, rig.Options{})
+	halted := func() bool { return rig.Ask[op.Recovery](a.hub, &op.GetRecovery{}).Halted }
+	other := a.Node("other", rig.Options{})
+	a.Fund([]*rig.Node{a.hub}, rig.Coin)
+	witness := a.Open(a.hub, rig.Capacity, 0, other)[0]
+	backup := a.hub.Backup()
+	witness.Pay(witness.Far, 1_000_000)
+	witness.Far.Pay(witness, 1_000_000)
+	a.Advance(time.Second)
+	a.hub.Restore(backup)
+	a.Heal()
+	a.Advance(time.Minute)
+	require.True(t, halted())
+	a.hub.Recover()
+	a.Heal()
+	a.Mine(6)
+	a.Advance(time.Minute)
+	pay := func() {
+		p := a.payer.Pay(a.phone, 1000)
+		a.Advance(time.Second)
+		p.Succeeds()
+	}
+	pay()
+
+	backup = a.hub.Backup()
+	pay()
+	a.collect()
+	a.hub.Restore(backup)
+	a.Advance(time.Second)
+	require.False(t, halted())
+	a.phone.Out.Release()
+	a.phone.Far.Out.Release()
+	a.phone.Wire.Connect()
+	a.Advance(time.Minute)
+	require.True(t, halted())
+}

@@ -330,7 +330,7 @@ func (c *Client) beat(ctx context.Context) {
 func (c *Client) inspect(ctx context.Context, one *server) {
 	c.repeatUrgently(ctx, "inspecting "+one.name, inspectPolls*c.poll, nil, one.wanted, func(ctx context.Context) error {
 		began := time.Now()
-		before, _ := c.rpc.current()
+		_, before := c.rpc.current() // the term, since a server can be left and taken up again during one inspection
 		height, err := c.rpc.inspect(ctx, one, c.genesis, c.network.Challenge)
 		if err == nil {
 			c.witness(one, height)
@@ -338,7 +338,7 @@ func (c *Client) inspect(ctx context.Context, one *server) {
 			c.witness(one, 0)
 		}
 		// On a public network its claim is checked before it can blind the node.
-		if active, _ := c.rpc.current(); active != before || c.network.Public() && height-maxLag > c.Tip().Height {
+		if _, term := c.rpc.current(); term != before || c.network.Public() && height-maxLag > c.Tip().Height {
 			c.asked.Ring()
 		}
 		c.rpc.noteInspection(one, began, c.lookout.Sight(time.Now()).Awake, err)

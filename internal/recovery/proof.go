@@ -11,12 +11,15 @@ type Proof struct {
 // Obey halts the group if a proof shows a restore that it may have been part of, and has not dealt with.
 // The group must then store its History in the same record as all that it does about that.
 func (t *Trust) Obey(p Proof) bool {
-	if t.proved || !p.Unexplained && t.signs == t.Proved {
+	if t.proved || t.Explains(p) {
 		return false
 	}
 	t.Halted, t.Proved, t.proved = true, t.signs, true
 	return true
 }
+
+// Explains reports whether a Proof may be of a restore that has been proved already.
+func (t *Trust) Explains(p Proof) bool { return !p.Unexplained && t.signs == t.Proved }
 
 // Testify returns the Proof of a channel that has turned out to have had a later state. Each channel gives one at most.
 func (g *Guard) Testify(t *Trust) (p Proof, first bool) {

@@ -218,6 +218,7 @@ Some earlier bugs have some of those names too. Those that are open are in [the 
 | [flakes-12](flakes-12-an-old-failure-leaves-a-sound-server.md) | an old failure makes a node leave a sound chain server for a stalled one |
 | [flakes-13](flakes-13-blocks-outrun-a-shard.md) | a test's blocks outrun the shard that has to close a channel |
 | [flakes-14](flakes-14-repeats-of-a-long-call-fill-its-link.md) | the repeats of a long call fill a slow link |
+| [flakes-15](flakes-15-a-server-is-left-and-taken-up-again.md) | a node changes back to a sound server, and does not poll it |
 | [foreign-1, foreign-2, foreign-5](foreign-1-a-restored-hub-and-other-implementations.md) | a restored hub did not get what it needed from lnd and Core Lightning |
 | [foreign-3](foreign-3-a-busy-close-with-lnd-hangs.md) | a cooperative close of a busy channel with lnd hung |
 | [foreign-6](foreign-6-spendable-ignored-two-limits.md) | `spendable_msat` promised what a channel with another implementation refused |
@@ -697,6 +698,7 @@ Some earlier bugs have some of those names too. Those that are open are in [the 
 | [tolls-5](tolls-5-a-close-is-listed-twice.md) | `ListTransactions` lists an unmined cooperative close twice |
 | [tolls-6](tolls-6-change-of-a-deposit-that-is-gone.md) | the change of a deposit that is gone counts as money |
 | [trails-1 to 8](trails-3-more-ways-to-lose-the-mark.md) | what the fixes of backups-1, replicas-4 and replicas-6 had missed |
+| [turner-1](turner-1-a-note-hides-a-second-restore.md) | a debt note hides the proof of a second restore |
 | [unlisted-3](unlisted-3-a-payee-burns-a-hubs-timeouts.md) | a payee made a hub pay half of its timeouts to the miners |
 | [unlisted-4](unlisted-4-thefts-within-a-quota-count-for-nothing.md) | thefts within a channel's quota count for nothing |
 | [unlisted-5](unlisted-5-losses-that-stay-open.md) | losses to fees, reorgs and servers that stay open |

@@ -29,8 +29,12 @@ func (s *lostChannels) testify(e *entry) {
 
 // proveByNote is testify for a debt note. A push changes no commitment, so the peer's agreement since an earlier proof is no sign of a further restore.
 func (s *lostChannels) proveByNote(e *entry) {
+	proof := recovery.Proof{Unexplained: s.htlcSwitch.Proofs() == 0}
+	if s.trust.Explains(proof) { // The channel gives one proof at most, and its commitments may yet give a better one.
+		return
+	}
 	if _, first := e.Guard.Testify(s.trust.Trust); first {
-		s.prove(&letters.ProvedStale{Unexplained: s.htlcSwitch.Proofs() == 0})
+		s.prove((*letters.ProvedStale)(&proof))
 	}
 }
 
