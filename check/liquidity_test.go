@@ -100,6 +100,16 @@ var liquidityForgeries = []forgery{
 			return a.Invoice.OpeningFeeMsat > 0
 		})
 	}},
+	{"the hub keeps more than a policy allows", judge.Receiving, editPolicies(func(p *pb.ReceivingPolicy) { p.FeeLimitMsat = 1_000_000 })},
+	{"a wallet makes an invoice outside its policy", judge.Receiving, func(f *forger) {
+		i := slices.IndexFunc(f.Calls, func(c *record.Call) bool {
+			request, _ := c.Request.(*pb.RequestInvoiceRequest)
+			return request.GetAmountMsat() > 0
+		})
+		f.Calls[i] = clone(f.Calls[i])
+		f.Calls[i].Request.(*pb.RequestInvoiceRequest).AmountMsat = 1
+		f.Calls[i].Result, f.Calls[i].Response = record.OK, &pb.RequestInvoiceResponse{}
+	}},
 	{"the hub closes what it promised to keep", judge.FirstPayment, func(f *forger) {
 		i := slices.IndexFunc(f.Calls, func(c *record.Call) bool { return strings.HasPrefix(c.Op, record.Promised) })
 		f.Calls[i] = clone(f.Calls[i])
@@ -121,4 +131,15 @@ var liquidityForgeries = []forgery{
 			return f.final(c)
 		})
 	}},
+}
+
+func editPolicies(change func(*pb.ReceivingPolicy)) func(*forger) {
+	return func(f *forger) {
+		for i, c := range f.Calls {
+			if request, _ := c.Request.(*pb.SetReceivingRequest); request.GetPolicy() != nil {
+				f.Calls[i] = clone(c)
+				change(f.Calls[i].Request.(*pb.SetReceivingRequest).Policy)
+			}
+		}
+	}
 }

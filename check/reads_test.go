@@ -44,6 +44,13 @@ var readForgeries = []forgery{
 			return had > 0
 		})
 	}},
+	{"a history lacks a payment", judge.Lists, func(f *forger) {
+		editOne(f, func(_ *record.Call, a *pb.ListHistoryResponse) bool {
+			had := len(a.Entries)
+			a.Entries = slices.DeleteFunc(a.Entries, func(e *pb.HistoryEntry) bool { return e.Kind == pb.HistoryKind_HISTORY_KIND_PAYMENT })
+			return len(a.Entries) < had
+		})
+	}},
 	{"a narrowed list has an invoice twice", judge.Lists, func(f *forger) {
 		editOne(f, func(c *record.Call, a *pb.ListInvoicesResponse) bool {
 			a.Invoices = append(a.Invoices, a.Invoices...)

@@ -2,6 +2,8 @@
 
 This replaced the [share of payments](rationing.md) in b48dbb1c. The [manual](../docs/payments.md#overload) describes the result.
 
+How the limit is steered has since [changed](littles-law.md).
+
 ## The problem
 
 With many phones connected, an overloaded hub's goodput fell to 38% of its capacity or less. The hub told every phone four times a second what share of
@@ -152,13 +154,13 @@ These are single runs on three machines of one core with 50,000 channels. The se
 Steering by the mean near the capacity kept stalling hosts limited in the model. From these we built [a patch](admission-mean.patch) that uses the mean only far over the capacity, does not raise the limit while payments are slow,
 and notices a surge sooner. Over 20 seeds of the model, it took the mean p99 from 1.50 to 1.40 s, all of it by the last change, and the leanest 5 s from 99% to 96%.
 
-**We did not adopt it.** Its only full-size runs, which are the starved ones and `restart-storm.toml` in [the manual](../docs/performance.md#overload), fell on a host that took much of the CPU away, and two of them collapsed.
+**We did not adopt it.** Its only full-size runs, which are the starved ones and `restart-storm.toml` in [the manual](earlier-figures.md#overload), fell on a host that took much of the CPU away, and two of them collapsed.
 In a small pair that was limited by its peers, it had 2,573 a second and 5.6 s against 2,777 and 4.9 s. It needs a pair on a quiet host.
 
 ## Left open
 
 - **The hold-off has not been shown to help on real processes, and may hurt machines that are starved of CPU.** [The comparison](#did-these-changes-lower-goodput) needs a quiet host.
-- **The target of a p99 of 1.5 s is missed** on the whole of `surge.toml`, which [reached](../docs/performance.md#overload) 91% goodput and 2.4 s.
+- **The target of a p99 of 1.5 s is missed** on the whole of `surge.toml`, which [reached](earlier-figures.md#overload) 91% goodput and 2.4 s.
 - **On a starved host, some admitted attempts wait for up to 30 s and then end together.** The timeline's p99 falls by a second each second. We saw that with and without the last patch above, and have since [traced it](bugs/unlisted-27-admitted-payments-take-30-s.md).
 - **Real surges on a shared core are far from the targets, and too noisy to rank these designs.** We ran a shortened `surge.toml` at scale 0.15, offering 3,600 a second to three machines on one core of a busy host.
   Goodput and admitted p99 were 682 a second and 14 s when steering by two periods; 915 and 8 s by the standing wait; 476 and 14 s with the backoff too; and 325 and 38 s with the bound on the mean,

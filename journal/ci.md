@@ -13,3 +13,19 @@ All their tests run without it, every other package runs whole with it, and `.ci
 We did not move `peer`, `mesh`, `chain` and `replica` to virtual time. They are not the longest stage: `check` and `cmd/spliced` are, and those run real processes.
 
 With an empty build cache, and other tests running on the same 32 cores, a whole run took 648 s. That misses the aim of ten minutes.
+
+Later the plain real-clock tests got the machine to themselves too. At the lowest priority the other stages still shared the disk and the memory bus with them, the load average reached 290,
+and about one run in three lost some real-clock test. That costs a few minutes.
+
+## Two tiers
+
+The whole suite took over 38 minutes on 2 cores, so a newcomer never saw it pass. `go test -short ./...` now leaves out some 630 tests that took over 3 to 5 s in a run on a loaded host.
+
+One file names them, `internal/lab/tier/long.txt`, and each package's `TestMain` passes it to `-skip`. A call of `t.Skip` in each would be plainer, but meant editing hundreds of files that were being moved.
+Skipping whole packages would have left the README's command with no test of a channel. A name that goes out of date drops nothing: that test just becomes a quick one.
+
+`.ci/run` runs the README's command, and then the listed tests of the packages that keep to the real clock. The other packages run whole, so their quick tests run twice. Some of those have fewer seeds under `-short`,
+and an exact split would silently lose the other seeds. `TestMain` also limits a package to 1.5 GB for each core.
+
+In a lone clone, with most of the build cached, the README's command passed 3,344 tests in 735 s of CPU. That was 200 s on 4 cores of a busy host, and would be about six minutes on 2. Nine more tests were then listed.
+On two threads, the largest of the four heaviest packages held 2 GB. We did not time an empty build cache.

@@ -7,7 +7,7 @@ also computes and checks a per-commitment point. Lightning chose that over revoc
 
 ## The design
 
-Between two of our nodes, commitments use the basepoints, and a penalty needs our signature and the old secret. [The protocol](../docs/protocol.md#fixed-keys) has the scripts.
+Between two of our nodes, commitments use the basepoints, and a penalty needs our signature and the old secret. [The protocol](../docs/internals/protocol.md#fixed-keys) has the scripts.
 
 | Choice | Why |
 | --- | --- |

@@ -92,3 +92,10 @@ Two were faults of the node, and two came from one false assumption in the tests
 - **Two tests assumed that an idle hub commits nothing.** It reads each shard's load every 5 s, and each answer commits a record. So they could never pass once a round of their commands took over 5 s.
 
 Those commands were slow because the lab's signet key made every test process load btcec's tables. That was 200 of the 285 ms in which one starts under the race detector.
+
+## The tests of the vault, the tower and the scrubber
+
+After [flakes-17](bugs/flakes-17-damage-to-a-dead-row.md) we read the real-clock tests that are new since 0.5.0. Two more could fail by chance, though we saw neither do so.
+A restore waits only 3 s for a running device to seal, so the tests now repeat it, as its refusal advises. The test of a sponsor fetched a commitment that the phone had named and might not have broadcast.
+
+Three of the node's own limits still bound these tests: 5 s for a phone's vault to answer or to seal at a stop, 5 s to fetch a hub's remote mark, and 2 s to store it at a stop. A process that stalls for that long can fail them.

@@ -67,6 +67,30 @@ A penalty can now be half a reserve smaller. The limits that count on a cheat's 
 They are, for every HTLC with two stages. A phone with no UTXO has 144 blocks to claim, and gets its own balance only after 720. [A payer can also choose](claim-window.md#what-is-left) when that window starts.
 But a bonded claim pays its own fee, which took the hub's prepaid signatures in the rush from 2.8 for a payment to 1.3.
 
+## Designs that were not built
+
+These are the hub's counts for a payment in 0.5.0's protocol. The small rush has ten times its share of candidates. The other column counts only channels that had all three.
+
+| Made / checked | `rush.toml --scale 0.08` | `three-candidates.toml`, above dust |
+| --- | --- | --- |
+| Commitments | 4.1 / 4.1 | 2.8 / 2.8 |
+| Timeouts, with their prepaid forms | 2.3 / 1.8 | 18.1 / 4.0 |
+| Claims that are not bonded, with theirs | 1.7 / 0.8 | 0.1 / 0.2 |
+
+A payer's HTLC stays in 4.5 of its commitments on a busy channel, and each has its own txid on each of four fundings. No signature of those can be left out in this protocol. None of the three designs below has been attacked by a reviewer.
+
+**A larger reserve by agreement** would save up to 1.7 signatures. A node would say in `init` how much reserve it will keep, and its peer would ask for up to 1% of a new channel, where 100,000 sat is now the most. Nothing else changes.
+It helps only if merchants offer that by default, which locks 1% of their money for 2% of the hub's CPU. We decided against it.
+
+**Delayed refunds** would save every timeout on an end payer's commitment: 2.3 signatures in the rush, and 18 of 21 with three candidates. The payer would take its HTLC back alone, after its whole `to_self_delay` and with no CLTV.
+- The hub has 720 blocks to punish that output, as for `to_local`, where it now has 864. A cheat keeps nothing, so it needs no bond.
+- The receiver admits such an HTLC only if its expiry is at least 6 blocks short of the tip plus that delay. So no refund can come early, and no expiry is in the script for a restored hub to search.
+- The payer has its money sooner, and needs no coin. But its failure is final only after 720 blocks, so a forwarder must never use it.
+
+It needs a new way to spend in the claims, the sweeps, the salvage, the tower and the simulator. It was [built later](delayed-refunds.md), for channels with candidates.
+
+**Bonded timeouts** would save the hub's checks of timeouts. On the last hop its own refund would wait only for the claim window, within the same half of its reserve as bonded claims. That cuts a phone's time to punish those outputs from 2,016 blocks to 144, so we rejected it.
+
 ## Wrong guesses
 
 - **That `settled` would save a third of the signatures.** It saved a ninth in the rush, and none on a full channel, where the preimage arrives together with its signature. It would also need new stored state for retransmissions.

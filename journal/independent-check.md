@@ -289,7 +289,7 @@ takes part in a settlement. The freeze's miss is separate, and we did not trace 
 
 The machines' reports could echo a time, and one that is far from all the others, while they are near each other, could say that it is unfit. We did not build that. A machine at
 a distant site would be unfit for good, an overloaded one looks like one with a slow processor, and two machines may lack the connections for a third's peers. Each needs a decision and a
-measurement. It is a [known limit](../docs/guarantees.md#known-limits) meanwhile.
+measurement. It is a [known limit](../docs/risks.md) meanwhile.
 
 ### The new promises that the check cannot see
 

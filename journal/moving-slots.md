@@ -1,6 +1,6 @@
 # Moving slots between groups
 
-A hub's number of shards was fixed when it was founded, so it could not use more machines than that number allowed. [How slots move](../docs/moves.md) describes the protocol that lifts this.
+A hub's number of shards was fixed when it was founded, so it could not use more machines than that number allowed. [How slots move](../docs/internals/moves.md) describes the protocol that lifts this.
 This entry has the choices behind it, and what the tests found.
 
 ## Choices

@@ -31,7 +31,7 @@ other implementations still cost the full 4.1 kB.
 
 ## Local onions
 
-A short onion still cost the hub an ECDH and a point multiplication, to hide from it what it could see anyway. A [local onion](../docs/protocol.md#local-onions) gives it its payload in the clear.
+A short onion still cost the hub an ECDH and a point multiplication, to hide from it what it could see anyway. A [local onion](../docs/internals/protocol.md#local-onions) gives it its payload in the clear.
 
 | | Short | Local |
 | --- | --- | --- |

@@ -56,5 +56,5 @@ Most of the rest is sockets, the log and the scheduler. Two savings were seen an
 
 ## The run at full size
 
-[Performance](../docs/performance.md#outside-payments) has the figures. It passed at the first attempt, with 4 ms to spare. The peers used 17 of their 22 cores and the hub 7.7 of its 10, and
+[Performance](earlier-figures.md#outside-payments) has the figures. It passed at the first attempt, with 4 ms to spare. The peers used 17 of their 22 cores and the hub 7.7 of its 10, and
 we have no run of the rush alone on the same host, so we cannot say how much of that latency the outside traffic added.

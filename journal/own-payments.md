@@ -91,3 +91,20 @@ one call after another, each waiting for a gate.
 | A hub's payment binds its key on one shard and pays on another | That is a second flush in turn, and [what keeps a reused key from paying](api.md#keys) |
 | A hub's payment writes 17 kB, and a forward 6 | By arithmetic, most of the difference is the full onion, which is stored in the letter to the channel's shard and again in the HTLC. A forward can [recall its onion](one-onion.md), and a payment would have to rebuild it. Not built |
 | No index by `external_id` | It would be one more write for each such invoice. An idempotency key finds an invoice at once |
+
+## Profiled again for 0.6.0
+
+The aim was 0.6 times the CPU of 0.5.0. These are shares of the hub in `-run Compare/own -phones 4 -onions full -loads 1024`, for 12 s on four busy cores.
+
+| % | It pays | It is paid |
+| --- | --- | --- |
+| HTTP/2 and Connect | 16 | 22 |
+| Growing the requests' stacks | 3 | 7 |
+| The invoice: its signature, and bech32 | 9 | 8 |
+| The guard, the audit record and the node's call | 12 | 4 |
+| The mesh, Raft and the log | 23 | 21 |
+| The switch, CBOR and the onion | 20 | 15 |
+| Channels, the curve and peers' sockets | 9 | 13 |
+
+It is as flat as before, and the API's own part is two fifths. So no change to the API alone can reach the aim. Growing a request's stack once, before Connect's frames are on it, cut that row to 2 and 3%.
+We kept the library's bech32, though one with a table would save 3%. Both the audit's writes to its spool, which are 1%, are what lets a record outlive the process.

@@ -42,6 +42,29 @@ These markets never rise during a window, so they do not show what a wait can lo
 
 Not built: one transaction for several channels' claims. It would serve them all in one run, but any of their hubs could void it, and the books charge each fee to one channel.
 
+## Mending it
+
+[A second tester](bugs/wright-1-what-the-planner-still-gets-wrong.md) found more faults. Each cure, and two simpler rules, were played over the same scenes, once with a flat market and once with one that moves
+to between 0.5 and 2.5 times its rate at a random block (`scrambleIn`). [The patch](planner-variants.patch) has them all, each behind a switch. The table has millions of satoshis saved over seeds 0 to 299, with the fees in brackets.
+
+| Rules | Flat market | Moving market |
+| --- | --- | --- |
+| The planner of 0.5.0 | 366.35 (38.86) | 350.82 (40.29) |
+| The cures of wright-1, wright-2 and wright-3 | 367.56 (38.86) | 352.05 (40.30) |
+| Those, and a child is spared at any age while it can follow the market | 367.56 (38.90) | 352.05 (40.34) |
+| Those three, and a last run's bid is capped at the doubted estimate | 367.56 (38.86) | 352.05 (40.30) |
+| Those three, and a child leaves unspent the coins that it holds for others | 368.80 (38.79) | 353.52 (40.28) |
+| **Those three, and any transaction does so.** This was kept | 368.74 (38.73) | 353.55 (40.18) |
+| Simpler: no play. Claims in their last run go first, and then the largest | 362.61 (38.44) | 348.86 (40.28) |
+| Simpler: the kept rules, but no claim ever waits for an unmined close | 365.61 (38.66) | 350.72 (40.08) |
+
+Both simpler rules claim less, so the planner stays. The last row is the only cure for hooper-3, and it loses more than hooper-3 does even when the market moves.
+
+**On fresh seeds the cures are level.** Over seeds 1000 to 1499 the old planner saved 621.16 and 585.20 million, and the new one 620.52 and 586.35, for 0.4% less in fees. It saved more in 8 of the 1,000 scenes and less in 9.
+So they end the scenes that the tester built, which random scenes seldom reach, and raise no average. One of those seeds changed a rule: in 1243 a server's high estimate made a large latent claim seem unaffordable, so what it could save is now judged in the cheap market.
+
+The largest misses that remain were traced, and are of two kinds. A claim spends the only coin, and a commitment of under four times its size is mined later. Or a bid that was under the market doubles on the word of the first server to answer. Both need knowledge that the phone lacks.
+
 ## Cost
 
 A claim that takes a coin can pay more than the market, up to its whole amount. One that waits for a latent demand is mined up to 96 blocks later, when a lying server's credit is higher. It is lost if fees pass its coins meanwhile.

@@ -10,6 +10,9 @@ the failure, which had no `channel_update`, and avoided the whole hub for about 
 | Only send a `channel_update` | Payers of 3576d47a do not act on it, and an order would not be kept on the terms of its sale |
 | Both: 7 days, and then an update | Chosen. Seven days is Core Lightning's default expiry, the longest of the common ones |
 
+**A former delta has a floor** of half the present one (unlisted-35). Without it, a hub that went from 34 blocks to 144 for safety stayed at 34 for a week. Half lets the usual change, from 80 to 144, void nothing.
+An operator who wants no grace at all sets `forwarding.strict_expiry_delta`. A payer that is refused gets the update, as after the 7 days.
+
 Each shard stores the policies that its leaders have run with, in one row. A forward pays nothing for that while there is no former one.
 
 **The update is signed where the HTLC came in,** since only the onion says which id the payer used. The outgoing shard checks the fee, and sends along the terms of a channel that

@@ -25,7 +25,7 @@ The figures were not measured again for this page.
 | 1 | "Never takes back an HTLC that it was paid for", against a hub that collects and wins its timeout | The hub [pays that back](bugs/known-2-collected-and-taken-back.md). docs/guarantees.md has the condition and the repayment. The changelog's sentence is about an earlier release, and its newer section overrules it |
 | 2 | When a splice counts | At its lock, in the export too. The guarantee, `WaitLocked`, types.proto and docs/closing.md all name the force-close |
 | 3 | A phone has 2,016 blocks to punish, or 720 | Each page says, or links to the table that says, that a channel of c30e0fd keeps 720 |
-| 4 | Which addresses a splice-out takes | Segwit only, in service.proto and docs/api.md. docs/protocol.md lists what a hub accepts of a member, which is more |
+| 4 | Which addresses a splice-out takes | Segwit only, in service.proto and docs/api.md. docs/internals/protocol.md lists what a hub accepts of a member, which is more |
 | 5 | An alert advised raising a setting that was at its maximum | It advises settling more often, and names the rule's 600 |
 | 6 | Whether a group with one machine sidelined may lose another disk | It may, if the third keeps its own. docs/operations.md and the assumptions of docs/guarantees.md say so |
 | 7 | A retry may change the fee limit, but `no_route` is final | Only after a retryable failure. After a final one, docs/api.md says to use a new key |
@@ -33,7 +33,7 @@ The figures were not measured again for this page.
 | 9 | What `reversed` and `loss` cover | The proto files include what a close loses |
 | 10 | `init --restore` takes hex digits, or a file | A file of hex digits |
 | 11 | The export is oldest first, or in no order | The command sorts, and the method does not. docs/export.md says both |
-| 12 | Turns, or a draft | docs/protocol.md begins with why they differ |
+| 12 | Turns, or a draft | docs/internals/protocol.md begins with why they differ |
 
 ## The known limits
 

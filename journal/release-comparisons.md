@@ -1,6 +1,6 @@
 # Comparing releases
 
-[Performance](../docs/performance.md#against-the-last-release) has the newest comparisons. This entry keeps the runs behind them and the ones that they replaced, and says what they cannot show.
+[Performance](earlier-figures.md#against-the-last-release) has the newest comparisons. This entry keeps the runs behind them and the ones that they replaced, and says what they cannot show.
 
 ## The main job during 0.4.0
 
@@ -216,3 +216,28 @@ One more run of 7607bddd, whose cores waited 1,584 s for their host, also passed
 
 unlisted-23: the manual's row for `restart-storm.toml` came from a build with a patch that never landed. Single runs of 2db5a4c1 and 0415f1d5 then failed its splicing p99, with 1,266 and 1,261 ms, the first with a wait of only 23 s.
 We took that for a regression, until the runs above showed 0.4.0 missing the limit too. [Its file](bugs/unlisted-23-late-payments-in-the-restart-storm.md) has the trace.
+
+## The vault, the tower and the fixes after 0.5.0
+
+The question was what that work had cost the main job, whose phones have no vault or tower. These are alternating runs of `rush.toml --hub-cores 6` at full size, on an otherwise idle AMD EPYC of 32 cores. We did not record the curve's back end. Every balance was exact.
+
+| Commit | Cores' wait for their host | CPU per payment | Allocations | p99 clear / splicing | Peak memory |
+| --- | --- | --- | --- | --- | --- |
+| fe792340 | 173 s | 622 us | 70 | **1,109** / 984 ms | 4,236 MB |
+| 3b9e7b32 | 75 s | 614 us | 81 | 921 / 944 ms | 4,698 MB |
+| fe792340 | 2 s | 576 us | 73 | 757 / 766 ms | 4,388 MB |
+| 3b9e7b32 | 3 s | 595 us | 82 | 767 / 781 ms | 4,563 MB |
+| fe792340 | 2 s | 573 us | 73 | 736 / 745 ms | 4,457 MB |
+| 3b9e7b32 | 1 s | 580 us | 85 | 755 / 779 ms | 4,814 MB |
+
+The medians of CPU differ by 3%, which is within the spread of the runs. The counts are not: a payment makes about ten more allocations, and the peak is about 300 MB higher. Nobody has traced either.
+
+`harbor.toml --hub-cores 6` then ran three times at f5023a8f, on another host that other tenants were using. **All three missed the splicing p99.** Every payment succeeded, and every balance was exact.
+
+| Cores' wait for their host, with two smaller benchmarks after it | CPU per payment | p99 clear / splicing | Longest pause |
+| --- | --- | --- | --- |
+| 405 s | 731 us | 967 / **1,268 ms** | 459 ms |
+| 455 s | 719 us | 980 / **1,093 ms** | 373 ms |
+| 1,363 s | 728 us | 911 / **1,153 ms** | 530 ms |
+
+0.5.0 also misses that limit on busy hosts. But we did not run it beside these, to save time, so they cannot tell the host from a regression. That was a mistake.

@@ -1,7 +1,7 @@
 # The route search
 
 A hub that finds routes for its phones searches thousands of times a second. lnd's pathfinder takes 7 to 45 ms for one search, is not exported, and brings 97 modules
-with it. So the search is our own. [The manual](../docs/network.md#finding-routes) has its cost function and its present figures.
+with it. So the search is our own. [The manual](../docs/internals/network.md#finding-routes) has its cost function and its present figures.
 
 ## Choices
 

@@ -60,3 +60,13 @@ Calls, peer messages and posted events are registered by type. Letters and chann
 The tour that advises peers of their ration used to walk all channels four times a second. It now walks the connected peers.
 
 [Offline channels](offline-channels.md) have since been moved to disk.
+
+## Recovery as a package
+
+By 0.5.0, 27 of the shard's files were about lost channels, doubted payments, receipts and peer storage, and each could reach all of the shard through the `host`. They are now `recovery/channels`.
+It sees the shard through an interface of 18 methods, and the shard calls one `Service`. Its notes on a peer and on a channel are values inside the shard's own records, so a payment makes no look-up for them.
+
+We considered a third package for the table, which both would import. Every service's notes on a peer would then have had to be exported. The interface's price is a copy of each list that it returns, which no payment asks for.
+
+The move changed only the names of types in the stored schema, and the simulator's traces of 62 seeds were the same before and after. Most of those seeds were from the corners that lose disks.
+`shard/doubt.go` stayed, since it decides how an ordinary forward ends.

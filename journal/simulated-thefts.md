@@ -4,7 +4,7 @@
 
 The simulator passed 22,000 fresh seeds while the README listed a dozen ways to lose money. It could not have found them. Its hub never lied, all nodes
 shared one exact fee estimate, the market never passed 12 sat/vB, and a storm ended after 150 blocks. The claim window, the limit on strangers and the
-freshness mark all act outside those limits. [The manual](../docs/simulator.md#thefts) says what was added.
+freshness mark all act outside those limits. [The manual](../docs/internals/simulator.md#thefts) says what was added.
 
 ## Decisions
 

@@ -3,7 +3,7 @@
 ## The problem
 
 A shard's number was written into aliases, order ids, payment keys, letters and counts of answers. So a hub could never have more shards than it was founded with, and
-[we had given up on splitting them](many-shards.md). This entry is about making every piece of a shard's state belong to something smaller. [The manual](../docs/slots.md) has the result.
+[we had given up on splitting them](many-shards.md). This entry is about making every piece of a shard's state belong to something smaller. [The manual](../docs/internals/slots.md) has the result.
 
 ## How the source gives up slots
 

@@ -43,7 +43,7 @@ Each test fails without its fix.
 No fault was found against raft, pebble or libsecp256k1. We run pebble without its log, an option that it marks as untested; ours covers
 that, and the power-cut tests hold the pair to it. A copy for another machine holds an iterator where pebble advises a snapshot, which
 costs memory until the copy ends or has been idle for 3 s. The differences from the BOLTs that stay are in
-[compatibility](../docs/compatibility.md#where-the-node-differs-from-the-bolts).
+[compatibility](../docs/internals/compatibility.md#where-the-node-differs-from-the-bolts).
 
 **1** was a theft. With the two basepoints equal, the on-chain tests' cheat ended as "unknown commitment", finished, with 0 sat
 swept from a channel of 10 million. The accepter sees our basepoint before it sends its own, and an opener knows it from any

@@ -53,3 +53,22 @@ The rules only queue ordinary splices, so the wallet, the fee limits and the set
 Reclaiming is off by default, because it lowers what a customer can receive.
 
 Wakes for a refund and for a close first shared one rate limit. A close just after a failed refund then raised none, so the limit now applies only to payments.
+
+## Stuck payments, the report and cold funds
+
+**The age of an HTLC** is kept only in memory. Storing it would add about five bytes to the 486 that a payment's HTLC rows send to each follower, for a question that is asked of one payment in millions. After a failover the list says "older than" instead.
+The HTLCs in flight ride on `ListForwards`, and not on a method of their own, so that the right to see who pays whom stays one right, and `spliced forwards HASH` no longer says that a stuck payment does not exist.
+
+**The report** adds up the export. Running totals would answer at once, but would be a second set of books that could disagree with the first. The test is that the net equals what the hub's two accounts have gained. The page reads it only on a click, since it takes as long as an export.
+
+**Allowed addresses** are checked as an obstacle of the keyed call, and not while its request is parsed. A repeat of a withdrawal that was made before the list changed must still get its answer, or the caller would take it as not made.
+
+**The sweep** is an ordinary withdrawal, made by the machine that leads the control group under a key with the block's height. Inside the group it would be atomic with the reading of the balance, but would need its own copy of every check on a stale or unread wallet. The race that is left can only send a little more to the operator's own address.
+
+**Prices** change by `spliced reload`, and certificates by themselves. A command cannot serve for certificates: once the old one has expired, or a self-signed one is replaced, the client can no longer connect. Watching the settings could take up half of an edit, and has nobody to show an error to. SIGHUP stops a node, as the manual has promised.
+Starting each group anew would have been less code than `shard/prices.go`, but makes every peer reconnect.
+
+**The last backup's time** is in memory, on the machine that sent it. Prometheus remembers it across a restart, so the node need not.
+
+A tester found two faults in the first version. Only `init` carries the trampoline's price, so a phone that stayed connected quoted the old one for good. The hub now tells connected phones. Having them all reconnect also worked, and would reach 0.5.0's too, but costs as much as a failover.
+And the sweep asked for the whole surplus under a fee limit that pays for 14 inputs, so a surplus in 46 coins never left. It now halves the amount until the fee fits.

@@ -816,3 +816,143 @@ Another model that did not write the changes read those from f297924b to 66803fd
 The old case asked for nothing false: it gave way when its fix was undone for saddler-1. The new one would catch that fix's return, though its server never prunes further. The old scene is open again under unlisted-22, whose expected failure has no pruned server. The other two cases are unchanged.
 `TestPinFormat` was wrong, and is as strict. It named a pin by the directory's label, which stays at 7, so it could not pin format 8. It still replaces no pin.
 `besideAnUnminedClose` takes more payments, and its older callers keep their amounts and assertions.
+
+### After fe792340
+
+A model that did not write the changes read every change from 0.5.0 to 69a909a3 to an existing test, to the simulator, the rig, the lab and `check/`. No workload changed, nor any rule of the audit.
+**Six checks were looser than they had to be.** Each is strict again, and the node passes it.
+
+| Test | What it let through | Now |
+| --- | --- | --- |
+| The simulator's `checkStaleAnswers` | A hub from its seed could call a keysend `failed` that its lost state had made, which no known issue allows. Without that excuse 6 of 400 seeds of `seed-hub` failed | The simulator was wrong: its keysends lacked the tag that a real one with a key has. In that corner they have it, the excuse is gone, and none of 340 seeds fails this rule |
+| The two tests of a proof from before an upgrade | They went with the writing of format 7. Nothing then tested that a proof which 0.4.0 stored halts the node | `TestAProofThatAnEarlierReleaseStoredHaltsAtTheStart`, which fails without `testifyLate` |
+| `TestASpliceInThatFormat7HasCancelledIsNotSignedWhileItCanConfirm` | The same, for the rule that keeps such a splice unsigned | It is back, on an edited row, and fails without that rule |
+| `TestRulesDoNotRefuseTheRepaymentOfAReversalUnderFormat7` | The same, for a debt that has only the fields of 0.4.0 | It is back, on an edited row, and reaches the branch for such a debt |
+| The invoice test's control characters | Decoding now rightly accepts them, but no test showed that the API cleans an invoice's description | `TestAnotherNodesDescriptionIsMadeSafeToShow`, which fails if `DecodeInvoice` does not |
+| `TestANewPhoneIsPaid` | Its invoice for a day became one for an hour | It makes both |
+
+**Looser, with a cause.**
+
+| Test | What changed | Verdict |
+| --- | --- | --- |
+| The simulator's weights of a claim | An excuse prices a claim with fixed keys 24 units higher, and the check of fees counts each signature as 73 bytes | The old figures were wrong. The scripts are that much heavier, and a fee is chosen before signing |
+| The simulator's stale invoices | One may read `reversed` though a commitment that settled it was signed | It stands. The chain must show that the payee has lost that HTLC |
+| The simulator's `checkNeed` | A hub may close 72 blocks early | The new behaviour requires it. It needs over 100,000 sat of unsigned plain HTLCs and a hindered peer, and a new rule fails a hub that does not close |
+| The simulator's mempool | A restored node's look waits while its server syncs | `chain.Client` does the same. A mempool that truly lacks the close has an expected failure under known-4 |
+| The simulator's client and excuses, for a phone with a vault | A call is repeated while the vault is silent, that silence is a hindrance, and a superseded device may log errors | Only the new corner has such phones |
+| The simulator's `checkLeaders` | An empty group that gets slots may keep a leader whose server is pruned, until 15 s after the next block | The old rule was wrong. The server has refused nothing before that block, and a new leader has as long |
+| The simulator's check of a tower's second stages | It passes over a spend that shows the preimage | It stands. The cheat is the payer there, so that spend is the phone's, and the test still requires a swept second stage |
+| `pinnedcoins_test.go` | The payers are named peers, and pay 100,000 sat in place of 150,000 | It stands. A hub now refuses such strangers, and closes early for more. With the old amount every plain test still passes, and reserve-2 does not show |
+| `TestCLNDisownsItsBump` | Core Lightning gets a higher limit on fees | Only the scene changed, since its third candidate pays 14 times the market. The assertions are the same |
+| `TestASpliceThatCoreLightningDisownsIsKeptWithoutOurRequest` | A candidate with our coins is no longer listed | It stands. Commitments must still be signed for it, and its inputs must not |
+| The tests and allowances for peers of 0.3.0 | They are deleted | Such a peer is refused, which `TestAnOlderPhoneIsToldToUpgrade` shows. 0.4.0 and 0.5.0 speak version 3, and need none of that code |
+| The expected failure of disks-5 | It is deleted, and the bug is not fixed | Only data of 0.4.0 can have it, so it is on the page about upgrading, with no test |
+| The expected failures of brim-1, hooper-3 and edges-9 | Each has a new scene | Each shows the rest of its bug, and a plain test has the old scene. What is left of wright-3 is listed, and has no test of its own |
+
+The other changes are as strict, or stricter. The rules on bonds and reclaims now take each side's reserve from the message that sets it. Hazard 50 still names the exact block of the close.
+The tests of fixed keys name the exact scheme of each end, and `cutover.go` forbids any step back. The scenes of unpaid channels have the phone agree to any opening, and so keep their assertions.
+`TestCLNTheirSpliceIsCut` now requires that the channel survives where it required a close, and the test of links-5 requires the fix of Core Lightning 26.12. Every other expected failure that was removed has a plain successor.
+
+**The known issues.** Every entry for a bug has an expected failure or a †. Twenty names that such tests use are not on the page, as in 0.5.0: ten are under upgrading, and the rest are cases of wider entries. Four bugs that were only narrowed were missing, and are now named: recorder-1, joiner-2, batch-1 and seeds-138280356.
+None of the four has an expected failure of its own. wallet-11 is not fixed, and is listed with its test. The sweeps also showed that one seed of `seed-hub` in 30 fails for an older fault, which is now listed as [seed-hub-1](bugs/seed-hub-1-a-lost-forward-is-not-booked.md).
+
+**The scripts that no longer set their scene.** The reader compared the Go tests that [replace them](bugs/scripts.md) with those bugs' reports. Three asked for less, and now have the rest.
+
+| Script | What its replacement lacked | Now |
+| --- | --- | --- |
+| backups-6 `upgrade` | It upgraded nothing | `TestACopyThatRehearsesAnUpgradeLeavesItsOriginalCurrent`, which fails if the copy writes |
+| claims-1 | The theft did not have to count toward the limit on strangers | `TestATimeoutThatShowsThePreimageCountsTowardTheLimitOnStrangers` |
+| claims-6 | It paid only a keysend | It also pays an invoice |
+
+Others test the cause and not the whole scene, and stay so. Those of strain-2 to strain-8 and suspects-2 bound what a stranger may cost, where the scripts measured memory, writes and stalls.
+That of suspects-9 tests the lease alone, and those of claims-2 require no repayment but do not read the limit. That of servers-14 has a dead server and no later cheat, and fails without its guard.
+The replacements of strain-1, suspects-11, suspects-12 and resize-12 require the same outcome as their scripts. The reports of funds-2, wallet-9 and routing-9 were not read, and no script was played.
+
+**What was not run.** The reader ran the tests that it changed, `pinnedcoins_test.go` with the old amount, and those sweeps. It ran no whole package, no test with lnd, Core Lightning or btcd, and no other corner.
+It matched fixes to their tests by reading, and did not review the new tests or check that they fail without their fixes. No second model has read its own changes.
+
+### Tests that could fail by chance, after 2e011d14
+
+The table is their authors'. The second reading follows it.
+
+| Test | What changed | Why it is as strict |
+| --- | --- | --- |
+| `clitest.Machine.Background`, and so every test of the command line | A command that made its own key, and is refused because its history has ended, is given again | Only on a node that has logged a restore or an override ([flakes-16](bugs/flakes-16-a-history-ends-under-a-new-key.md)). The second answer meets the test's own assertions, and a command with `--key` is never repeated |
+| `TestAnHeirThatReadsDamageGivesWayAndKeepsItsVote` | The sound follower is unfit, so the damaged one must lead before its row is spoiled. Rows are written in step | It has every old assertion, now for both followers and not for the first that happens to lead. It also requires that the lead moves ([flakes-17](bugs/flakes-17-damage-to-a-dead-row.md)) |
+| `TestScrubbingRepairsAReplicaWhileItsGroupGoesOn` | Rows are written in step until the damage is found. The burst then runs beside the repair | The assertions and the 400 rows are the same. A snapshot can no longer replace the spoiled row before the scrubber reads it |
+| `clitest.InitNode` with `--from-vault`, and two restores in `phone/vault_test.go` | A restore that is refused because the old device has yet to seal is repeated | One try waits 3 s, which was an assertion of speed. It must still succeed with no consent to an open state. Refusals are tested by other calls, which are not repeated |
+| `TestATowersOperatorSponsorsACloseFromAnOrdinaryNode` | It mines only when the phone has the tip, and waits for a commitment that is named and not yet broadcast | It now also requires that the commitment is mined, and has the HTLC |
+| The simulator's `unfindable` | It asks whether a restore forgot the channel | Wider for a backup older than the channel, as listed. Narrower for a channel that was opened after a restore from the seed |
+| The simulator's `checkStaleLosses` | A close that the hub cannot find needs no row, and a claim on one shows it nothing | **Looser,** by what seed-hub-1 lists |
+| The simulator's `legOf` | It follows the spends of a commitment whose owner it does not know | The old rule took an HTLC for delivered that the chain had returned |
+| The simulator's `checkLosses` | A forward may be lost if closes have used up the reserve | **Looser,** by what reserve-2 lists |
+| The simulator's `checkFee` | A claim that is mined in the same block as its commitment may also pay what that lacks | **Looser,** and the old rule was wrong. The manual has a penalty serve as the CPFP child of a revoked commitment. In seed 77100193 of any corner one paid 8,812 sat, where the two needed 8,836 at the market's rate |
+
+### The second reading of 2e011d14 to 85706805
+
+A model that wrote none of it read every change to an existing test, to the simulator's checks and to the lab. No workload file, limit or verdict of the audit changed.
+**Three checks were looser than they needed to be.** No fault that they hid has been shown. The first has since been made strict. The second now allows the shortfall twice, still for any commitment. The third stands.
+
+| Check | What it lets through | What would do |
+| --- | --- | --- |
+| `checkStaleLosses` | `hidden` also excuses a hub that was restored from a backup, for its own close of a younger channel. seed-hub-1 lists only a restore from the seed | Ask for the seed on both arms, or widen that entry |
+| `checkFee` | The commitment's shortfall is added before the margin, so each claim may pay it four times, and the commitment need not be revoked | Add it after the margin, for a penalty only |
+| `clitest`'s repeat | One restore in a node's logs excuses every later end of its history, any number of times | One repeat for each restore that is logged |
+
+| Other change | Verdict |
+| --- | --- |
+| `unfindable`, `legOf` | As their rows say. The wider half of `unfindable` is what seeds-138280883 lists |
+| `checkLosses` | Looser by reserve-2 and no more. It applies only where the scene has cut the wallet to its reserve, and is judged from the chain |
+| The excuse of `rollbacks` | Looser by vault-trust and no more. It needs a vault that has lied, and a plain HTLC at its last call with the hub unheard. An order to close does not satisfy it. A device that takes the wallet back counts as restored, so the rules for sound nodes stop there, and the corner's own two go on |
+| `TestADeviceGivesWayToNoneOfItsAncestors` | Rightly removed, since its scene required the overwriting that was rollback-2. One new test keeps its assertions where the successor writes first, and another requires the opposite where the old phone does. The price is that the old phone then keeps the wallet, which rollback-1 lists |
+| The two scrubbing tests | The heir's is stricter. The other has the same assertions, and its burst now meets the repair but no longer the finding of the damage |
+| The repeated restores from a vault | They no longer require a seal within 3 s on the real clock. `TestAPhoneThatIsAskedToSealClearsADeclaredRollback` still requires the seal |
+| The fixed-base ladder's exceptions | As strict for the new ladder. Its inner additions are now incomplete, and cannot be steered: a total of odd digits is never zero, and is smaller than the next entry. The two complete additions meet equal and opposite points, and the second an empty start |
+| `TestNoncesAreThoseOfRFC6979` | Gone with its kernel. Tests require that the new nonce changes with the key, the message and the entropy, but none has a known answer for it |
+| `TestOneSourceCannotCrowdTheDoor` | As exact. One case names another victim, since the oldest quarter of the places now keep their whole time limit |
+| `TestAPhoneWithNoCoinHasRoomForTheSignaturesOfItsClaims` | Stricter: 483 offers and not 40 must leave the same 16, and it has a new case |
+| `TestEachBoundsTasksUnderWay`, `TestFewFlushesOfANewSegmentBlock`, the tower's sponsor, the tests of eviction | Stricter |
+| `TestAGroupThatIsNotReadIndexesOnlyWhatBoundsTheNextRead` | Gone with lazy indexing |
+| The lab's summary | Stricter. It counts every failure, where it gave a share that left out the faults' windows. Stalled peers excuse nothing |
+| The lab's peers | **Easier.** A block reaches them over a second, and a shared log syncs once. Compare latencies with 0.5.0's only under one lab |
+| 8555ee60, with 9a71478f and d567fc10 | The first changes only this journal. The others add tests and take back an excuse |
+
+**Two new tests could fail by chance,** by reading. Neither was seen to.
+`TestAShardThatAnUndecodableRowHasStoppedPunishesACheat` required a leader's log line as soon as the penalty was mined, but the penalty waits for no election. It now waits for the line.
+`TestAHubWhoseDisksAllFillWatchesTheChainAndResumes` paid once the first machine had room, though another might lead the shard and still refuse. It now requires room, and a ballast, on all three.
+
+## A further reading, of the last fixes
+
+A model that wrote none of them read these.
+
+| Change | Verdict |
+| --- | --- |
+| The test of eviction, in 12101ed4 | As strict |
+| The tests of notices, in 9f1fd152 | Stricter about order. **They lost the crash while the payee's shard is uncommitted,** which a tester then played on real processes. The simulator's check of notices ignores durability |
+| The test of a replica that differs, in a95a2218 | It no longer read the disk, and now does again. That such a replica is not copied has no test of its own |
+| A tester's judge excuses the alarm for an unpaid channel, and new fields in a repeated webhook during an upgrade | Justified, though the second holds for the whole of such a run |
+| That tester's heavy runs accept any gap in the history of forwards | **Too loose.** Three runs passed with 40,638 to 70,675 forwards missing, which is [thub-2](bugs/thub-2-a-full-disk-erases-the-history.md) |
+
+## From 08a6d16c to 14d1e117
+
+A model that wrote none of them read each change that removes a line or adds an early return, in the tests, the simulator, `check/` and the workloads. It ran three tests of the older phone, and the switch's, with the change undone.
+
+| Looser than it had to be | What it lets through | What would do |
+| --- | --- | --- |
+| `TestFundsAreKeptCold` | It no longer compares the logged amount with what arrived, or requires that the sweeping stops | It now sums the logged amounts again, and waits until no surplus is left |
+| The rule for broadcasts without a leader | A transaction with no input, since it now takes a penalty with several | It now requires one input or more |
+
+| Other change | Verdict |
+| --- | --- |
+| `overload.toml` | As strict as the rule of four parts. Its traffic and other limits are `surge.toml`'s, which is unchanged. 4,500 is 90% of twice the steady load, so the verdict is only as good as the `load` that is given. A payment that is excused from the share still fails the run if it is refused for good. The p99 counts quick refusals other than `busy` as admitted |
+| The treasury's check, in a78f9274 | Looser only by open HTLCs whose fulfilment has reached the hub |
+| The wait for answers, in a78f9274 and 8d1959da | Looser by the blocks that consensus imposes, and only for a payment from a force-closed channel that has a claim window, or whose HTLC has a delayed refund. Every other request keeps its five minutes |
+| `checkAfterRestore` | Excuses a returned forward only if it was repaid in full, and now also fails one that was repaid too much |
+| The switch's fake `Outlets` | As strict. With no outlet, only `TestNextHintIsTried` fails, by the new `insufficient_funds` of a phone with no channel. `TestAPhoneWithNoOpenChannelIsToldSo` has that case |
+| `TestASleepingPhoneIsWokenForARefundAndForAClose` | The same assertions, on a hub that holds no payments. Three new tests have the hub that does |
+| Four tests that now use a phone with 0.5.0's features | The same assertions, for behaviour that only such a phone keeps: a second channel, and the larger reserve. `onechannel_test.go` has the current phone. Other tests have it with a channel that was never paid for, but none of those read has it swap in beside one |
+| Fallback orders' tests | Replaced one for one by those of standing orders, except that an order stands only for its buyer's channel, since it no longer names one. The test of a peer's places no longer ends by placing an order |
+| The open bugs provider-1 and unlisted-27 | Now plain tests, with the same conditions |
+| The storm of `replica/core` | It waits for a backfill before it spoils another disk, as the manual tells an operator to |
+| `TestTheOldestGoAtEachLimit` | Rightly lost the case of a low disk, which was thub-2 |
+| The pair of `commitments` | It stores onions under an older kind of origin, so it no longer meets an own payment that is loaded without one. The simulator does |

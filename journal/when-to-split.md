@@ -34,5 +34,5 @@ lowered to 0.12 of a thread, because three cores that also run the peers are ove
 We expected to need an [announcement](planned-handovers.md) before each switch, so that phones could make their handshakes first. Six splits of a hub with 2,000 channels and round trips of up to 250 ms
 took 4 to 13 ms from handover to adoption. No slot went over 0.3 s without answering, and 9 of 7,880 payments took over a second. So that was not built.
 
-[From 3 machines to 24 and back](../docs/growing.md#figures), 10,000 channels reconnected 77,000 times when the hub began with 48 shards, and 122,000 times with 12. By arithmetic the splits explain 5,000 and 15,000 of those.
+[From 3 machines to 24 and back](earlier-figures.md#growing-a-hub), 10,000 channels reconnected 77,000 times when the hub began with 48 shards, and 122,000 times with 12. By arithmetic the splits explain 5,000 and 15,000 of those.
 We take the rest to be handovers, since the balancer moves a lead by one hop at a time, also while shards are still being split. One of the two runs missed its p99 by 36 ms. Fewer handovers are the next thing to try.

@@ -3,15 +3,12 @@ package mobile
 import (
 	"cmp"
 	"context"
-	"reflect"
 
 	"google.golang.org/protobuf/encoding/protojson"
 	"google.golang.org/protobuf/proto"
-	"google.golang.org/protobuf/reflect/protoreflect"
 	"google.golang.org/protobuf/types/known/emptypb"
 
 	"harborlane.example/spliced/internal/app/api"
-	"harborlane.example/spliced/internal/op"
 	"harborlane.example/spliced/phone"
 	pb "harborlane.example/spliced/proto/spliced/v1"
 )
@@ -40,11 +37,7 @@ func (n *Node) CallBinary(method string, request []byte, timeoutMs int32) ([]byt
 func (n *Node) call(method string, decode decoder, timeoutMs int32) (proto.Message, error) {
 	ctx, cancel := within(n.running, timeoutMs)
 	defer cancel()
-	answer, err := n.invoke(ctx, method, false, decode)
-	if err != nil {
-		return nil, err
-	}
-	return answer.Interface().(proto.Message), nil
+	return invoke(ctx, n, n.methods, method, decode)
 }
 
 type decoder func(into proto.Message) error
@@ -56,29 +49,6 @@ func fromJSON(text string) decoder {
 func toJSON(m proto.Message) (string, error) {
 	text, err := api.JSON.Marshal(m)
 	return string(text), failure(err)
-}
-
-// invoke finds a method by reflection, so that each one which the API gains is there for apps too.
-func (n *Node) invoke(ctx context.Context, name string, streams bool, decode decoder) (answer reflect.Value, err error) {
-	var method reflect.Value
-	switch described := api.Methods().ByName(protoreflect.Name(name)); {
-	case n.running.Err() != nil:
-		return answer, errStopped
-	case described != nil && described.IsStreamingServer() == streams:
-		method = reflect.ValueOf(n.phone).MethodByName(name)
-	case !streams:
-		method = reflect.ValueOf(waits{n.phone}).MethodByName(name)
-	}
-	if !method.IsValid() {
-		return answer, op.BadField("method", "%q is not one of this kind: Open takes the streams, and Call all others", name)
-	}
-	request := reflect.New(method.Type().In(1).Elem())
-	if err := decode(request.Interface().(proto.Message)); err != nil {
-		return answer, op.BadField("request", "%v", err)
-	}
-	results := method.Call([]reflect.Value{reflect.ValueOf(ctx), request})
-	err, _ = results[1].Interface().(error)
-	return results[0], err
 }
 
 // waits gives those of package phone the shape of the API's methods.
@@ -102,6 +72,10 @@ func (w waits) WaitLocked(ctx context.Context, splice *pb.Splice) (*pb.Splice, e
 
 func (w waits) WaitUnneeded(ctx context.Context, r *pb.GetChannelRequest) (*emptypb.Empty, error) {
 	return &emptypb.Empty{}, w.phone.WaitUnneeded(ctx, r.Channel)
+}
+
+func (w waits) HandleWake(ctx context.Context, _ *emptypb.Empty) (*emptypb.Empty, error) {
+	return &emptypb.Empty{}, w.phone.HandleWake(ctx)
 }
 
 func (w waits) Leave(ctx context.Context, _ *emptypb.Empty) (*emptypb.Empty, error) {

@@ -18,7 +18,7 @@ import (
 	"connectrpc.com/connect"
 
 	"harborlane.example/spliced/internal/app/api"
-	"harborlane.example/spliced/internal/op"
+	"harborlane.example/spliced/internal/contract/op"
 	"harborlane.example/spliced/phone"
 )
 
@@ -52,6 +52,17 @@ func RestoreBackup(dir, chain, words, passphrase, file string) error {
 // DeclareStale says that dir has been restored from the system's backup. Call it before Start.
 func DeclareStale(dir string) error { return failure(phone.DeclareStale(dir)) }
 
+// DismissUnread says that the user expects no money in the blocks before a restored node's height. Call it before Start.
+func DismissUnread(dir string) error { return failure(phone.DismissUnread(dir)) }
+
+// SetTower gives an existing node a watchtower at KEY@HOST:PORT, or "none". Call it before Start.
+func SetTower(dir, address, token string) error { return failure(phone.SetTower(dir, address, token)) }
+
+// SetElectrum replaces a light phone's servers with the fields electrum and hub_electrum of chain. Call it before Start.
+func SetElectrum(dir, chain string) error {
+	return onChain(chain, func(c phone.Chain) error { return phone.SetElectrum(dir, c.Electrum, c.HubElectrum) })
+}
+
 // onChain reads a phone.Chain whose fields may be written in snake case, as the API's are.
 func onChain(text string, create func(phone.Chain) error) error {
 	var given map[string]json.RawMessage
@@ -74,7 +85,8 @@ func onChain(text string, create func(phone.Chain) error) error {
 
 // Node is a running node. Its methods block, and may be called from several threads at once.
 type Node struct {
-	phone   *phone.Phone
+	methods map[string]method
+	streams map[string]streamMethod
 	running context.Context
 	stop    func() error
 }
@@ -92,7 +104,7 @@ func Start(dir, stateDir, words, passphrase string, timeoutMs int32) (*Node, err
 		return nil, failure(err)
 	}
 	running, endCalls := context.WithCancel(context.Background())
-	return &Node{phone: p, running: running, stop: sync.OnceValue(func() error {
+	return &Node{methods: methodsOf(p), streams: streamsOf(p), running: running, stop: sync.OnceValue(func() error {
 		endCalls()
 		return p.Close()
 	})}, nil

@@ -52,6 +52,12 @@ func TestAnAppCallsBacksUpAndRestoresItsNode(t *testing.T) {
 	_, err = node.Call("WaitPaid", byHash, 1)
 	require.Equal(t, "no_answer", failureOf(t, err).Code)
 
+	_, err = node.Call("HandleWake", "", 0)
+	require.NoError(t, err)
+
+	_, err = node.Call("PayOffer", `{"idempotency_key": "tea", "offer": "lno1qqs"}`, 0)
+	require.Equal(t, "offer", failureOf(t, err).Field)
+
 	decoded, err := node.Call("DecodeDestination", fmt.Sprintf(`{"destination": "bitcoin:?lightning=%s"}`, made.Invoice.Text), 0)
 	require.NoError(t, err)
 	require.Contains(t, decoded, `"`+made.Invoice.Text+`"`)

@@ -2,7 +2,6 @@ package mobile
 
 import (
 	"context"
-	"reflect"
 
 	"google.golang.org/protobuf/proto"
 )
@@ -18,7 +17,7 @@ type Stream struct {
 // Open begins a stream, with a request in JSON.
 func (n *Node) Open(method, request string) (*Stream, error) {
 	ctx, cancel := context.WithCancel(n.running)
-	source, err := n.invoke(ctx, method, true, fromJSON(request))
+	stream, err := invoke(ctx, n, n.streams, method, fromJSON(request))
 	if err != nil {
 		cancel()
 		return nil, failure(err)
@@ -27,22 +26,16 @@ func (n *Node) Open(method, request string) (*Stream, error) {
 	go func() {
 		defer cancel()
 		defer close(s.messages)
-		s.err = s.relay(ctx, source)
+		s.err = s.relay(ctx, stream)
 	}()
 	return s, nil
 }
 
-// relay reads a *connect.ServerStreamForClient of any message.
-func (s *Stream) relay(ctx context.Context, source reflect.Value) error {
-	stream := source.Interface().(interface {
-		Receive() bool
-		Err() error
-		Close() error
-	})
+func (s *Stream) relay(ctx context.Context, stream *source) error {
 	defer stream.Close()
 	for stream.Receive() {
 		select {
-		case s.messages <- source.MethodByName("Msg").Call(nil)[0].Interface().(proto.Message):
+		case s.messages <- stream.message():
 		case <-ctx.Done():
 			return ctx.Err()
 		}

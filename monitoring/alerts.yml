@@ -7,6 +7,11 @@ groups:
         for: 2m
         labels: { severity: page }
         annotations: { summary: "A machine does not answer its scrape" }
+      - alert: SplicedMachineKeepsRestarting
+        # A supervisor restarts a killed process before SplicedMachineDown fires.
+        expr: changes(process_start_time_seconds{job="spliced"}[1h]) > 2
+        labels: { severity: page }
+        annotations: { summary: "A machine has restarted three times in an hour" }
       - alert: SplicedGroupsBlocked
         # A machine that is cut off knows no leader, while the others serve every channel.
         expr: min by (job) (spliced_groups_without_leader) > 0 or max by (job) (spliced_groups_blocked - spliced_groups_without_leader) > 0
@@ -33,11 +38,47 @@ groups:
         for: 5m
         labels: { severity: warn }
         annotations: { summary: "A machine has given up its leads" }
+      - alert: SplicedPanic
+        expr: increase(spliced_panics_total[1h]) > 0 or sum by (job, instance) (spliced_quarantined) > 0
+        labels: { severity: page }
+        annotations: { summary: "Some input has met a bug, and may be refused" }
+      - alert: SplicedShardUnattended
+        expr: spliced_shards_unattended > 0
+        for: 5m
+        labels: { severity: page }
+        annotations: { summary: "A shard is not reading the chain, so only penalties are published for its channels" }
+      - alert: SplicedBreachWhileUnattended
+        expr: increase(spliced_unattended_breaches_total[1h]) > 0 or spliced_unattended_channels_unreadable > 0
+        labels: { severity: page }
+        annotations: { summary: "A peer has cheated on such a shard, or one of its channels cannot be watched" }
+      - alert: SplicedDiskDamaged
+        expr: increase(spliced_damage_found_total[1d]) > 0
+        labels: { severity: warn }
+        annotations: { summary: "A machine's disk has returned damaged data" }
+      - alert: SplicedReplicasDiffer
+        expr: increase(spliced_replicas_diverged_total[1d]) > 0
+        labels: { severity: page }
+        annotations: { summary: "A replica has had other rows than the rest of its group" }
+      - alert: SplicedDamageUnrepaired
+        expr: spliced_groups_damaged > 0
+        for: 10m
+        labels: { severity: page }
+        annotations: { summary: "A damaged replica cannot be replaced yet" }
+      - alert: SplicedBackfillStuck
+        expr: spliced_groups_backfilling > 0 and rate(spliced_backfilled_bytes_total[5m]) == 0
+        for: 10m
+        labels: { severity: warn }
+        annotations: { summary: "A new replica gets its penalty history from nobody" }
       - alert: SplicedChainBlind
         expr: max by (job, instance) (spliced_chain_blind) == 1
         for: 5m
         labels: { severity: page }
         annotations: { summary: "A machine cannot see the chain" }
+      - alert: SplicedRemoteMarkFailing
+        expr: spliced_remote_mark_failing == 1
+        for: 5m
+        labels: { severity: warn }
+        annotations: { summary: "A machine cannot reach its freshness mark in the vault" }
       - alert: SplicedBehindTheChain
         expr: max by (job) (spliced_blocks_behind) > 2
         for: 10m
@@ -107,6 +148,15 @@ groups:
         for: 1m
         labels: { severity: page }
         annotations: { summary: "A machine refuses new payments for want of disk space" }
+      - alert: SplicedNoBallast
+        expr: spliced_disk_ballast_bytes == 0
+        for: 15m
+        labels: { severity: warn }
+        annotations: { summary: "A machine could not start again if its disk filled" }
+      - alert: SplicedMemoryLow
+        expr: max_over_time(spliced_memory_near_limit[5m]) == 1
+        labels: { severity: page }
+        annotations: { summary: "A machine is near its memory limit" }
       - alert: SplicedVersionsDiffer
         expr: count by (job) (count by (job, version) (spliced_build_info)) > 1
         for: 1h
@@ -121,6 +171,19 @@ groups:
         expr: max by (job) (spliced_oldest_move_seconds) > 6 * 3600
         labels: { severity: warn }
         annotations: { summary: "A split of a shard has taken six hours" }
+      - alert: SplicedWebhookFailing
+        expr: max by (job) (spliced_webhook_failing_seconds) > 300
+        labels: { severity: page }
+        annotations: { summary: "A webhook has failed for five minutes" }
+      - alert: SplicedBackupOld
+        expr: time() - max by (job) (max_over_time(spliced_last_backup_timestamp_seconds[2d])) > 2 * 86400
+        for: 1h
+        labels: { severity: warn }
+        annotations: { summary: "No backup has been taken for two days" }
+      - alert: SplicedCertificateExpiring
+        expr: spliced_certificate_left_seconds < 14 * 86400
+        labels: { severity: warn }
+        annotations: { summary: "The API's certificate expires within two weeks" }
       - alert: SplicedFiguresMissing
         expr: count by (job) (spliced_build_info) unless on (job) spliced_census_age_seconds < 300
         for: 5m

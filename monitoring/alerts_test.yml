@@ -13,6 +13,7 @@ tests:
       - { series: 'spliced_machine_slow{job="spliced",instance="a",machine="1",part="disk"}', values: 0x240 }
       - { series: 'spliced_machine_unfit{job="spliced",instance="a",machine="1"}', values: 0x60 1x180 }
       - { series: 'spliced_chain_blind{job="spliced",instance="a",reason="stale"}', values: 0x60 1x180 }
+      - { series: 'spliced_remote_mark_failing{job="spliced",instance="a"}', values: 0x60 1x180 }
       - { series: 'spliced_blocks_behind{job="spliced",instance="a"}', values: 1x60 3x180 }
       - { series: 'spliced_recovery_needed{job="spliced",instance="a"}', values: 0x60 1x180 }
       - { series: 'spliced_channels_alarmed{job="spliced",instance="a"}', values: 0x60 1x180 }
@@ -37,13 +38,27 @@ tests:
       - { series: 'spliced_build_info{job="spliced",instance="a",version="v1"}', values: 1x240 }
       - { series: 'spliced_build_info{job="spliced",instance="b",version="v2"}', values: _x60 1x180 }
       - { series: 'spliced_census_age_seconds{job="spliced",instance="a"}', values: 10x60 10+60x180 }
+      - { series: 'spliced_panics_total{job="spliced",instance="a"}', values: 0x200 2x40 }
+      - { series: 'spliced_quarantined{job="spliced",instance="a",kind="peer"}', values: 0x200 1x40 }
+      - { series: 'spliced_shards_unattended{job="spliced",instance="a"}', values: 0x60 2x180 }
+      - { series: 'spliced_unattended_breaches_total{job="spliced",instance="a"}', values: 0x200 1x40 }
+      - { series: 'spliced_disk_ballast_bytes{job="spliced",instance="a"}', values: 33554432x60 0x180 }
+      - { series: 'spliced_memory_near_limit{job="spliced",instance="a"}', values: 0x60 1x180 }
+      - { series: 'spliced_damage_found_total{job="spliced",instance="a"}', values: 0x60 1x180 }
+      - { series: 'spliced_replicas_diverged_total{job="spliced",instance="a"}', values: 0x60 1x180 }
+      - { series: 'spliced_groups_damaged{job="spliced",instance="a"}', values: 0x60 1x180 }
+      - { series: 'spliced_webhook_failing_seconds{job="spliced",instance="a"}', values: 60x60 0+60x180 }
+      - { series: 'spliced_certificate_left_seconds{job="spliced",instance="a"}', values: 1215000-60x240 }
+      - { series: 'spliced_groups_backfilling{job="spliced",instance="a"}', values: 0x30 4x210 }
+      - { series: 'spliced_backfilled_bytes_total{job="spliced",instance="a"}', values: 0+1000x60 60000x180 }
+      - { series: 'process_start_time_seconds{job="spliced",instance="a"}', values: 1x30 2x30 3+1x180 }
     promql_expr_test:
       - expr: count(ALERTS) or vector(0)
         eval_time: 59m
         exp_samples: [{ labels: "{}", value: 0 }]
       - expr: count(count by (alertname) (ALERTS{alertstate="firing"}))
         eval_time: 230m
-        exp_samples: [{ labels: "{}", value: 23 }]
+        exp_samples: [{ labels: "{}", value: 36 }]
   # One machine is cut off, and then the leader that the others know commits nothing.
   - interval: 1m
     input_series:
@@ -68,3 +83,14 @@ tests:
         exp_alerts:
           - exp_labels: { job: spliced, severity: warn }
             exp_annotations: { summary: "An upgrade has not been finalized for a week" }
+  # A machine sends a backup after an hour, and forgets that at its restart.
+  - interval: 5m
+    input_series:
+      - { series: 'spliced_last_backup_timestamp_seconds{job="spliced",instance="a"}', values: 0x12 3600x12 0x800 }
+    alert_rule_test:
+      - { eval_time: 2d1h, alertname: SplicedBackupOld }
+      - eval_time: 2d4h
+        alertname: SplicedBackupOld
+        exp_alerts:
+          - exp_labels: { job: spliced, severity: warn }
+            exp_annotations: { summary: "No backup has been taken for two days" }

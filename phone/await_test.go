@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"harborlane.example/spliced/internal/app/machine"
+	"harborlane.example/spliced/internal/app/node"
 	"harborlane.example/spliced/internal/cluster/replica"
 	pb "harborlane.example/spliced/proto/spliced/v1"
 )
@@ -17,7 +18,7 @@ func TestAWaitOutlastsRetryableFailuresUntilThePhoneIsClosed(t *testing.T) {
 	host, err := replica.Open(replica.Config{Dir: t.TempDir(), Workers: 1})
 	require.NoError(t, err)
 	defer host.Close()
-	p, looks := &Phone{machine: &machine.Machine{Host: host}}, 0
+	p, looks := &Phone{machine: &machine.Machine{Host: host, Node: new(node.Node)}}, 0
 	late := connect.NewError(connect.CodeDeadlineExceeded, errors.New("late"))
 	_, err = await(t.Context(), p, func() (*int, error) {
 		looks++

@@ -9,8 +9,8 @@ import (
 
 	"harborlane.example/spliced/internal/app/config"
 	"harborlane.example/spliced/internal/app/machine"
-	"harborlane.example/spliced/internal/backup"
-	"harborlane.example/spliced/internal/keys"
+	"harborlane.example/spliced/internal/bolt/keys"
+	"harborlane.example/spliced/internal/cluster/backup"
 )
 
 // Network is a Bitcoin network. A node stays on the one that it was created for.
@@ -39,7 +39,16 @@ type Chain struct {
 	// Electrum, in place of URL, makes a light phone. It lists servers that the hub's operator does not control, and HubElectrum
 	// any that it does. Each is ssl://HOST:PORT, followed for a self-signed certificate by # and its SHA-256 fingerprint.
 	Electrum, HubElectrum []string
+	// Vault, as KEY@HOST:PORT, keeps the node's encrypted state, so that [RestoreFromVault] can bring back its open channels.
+	// On mainnet it must be set, if only to [None]. VaultToken is from the vault's operator, and enrols a new wallet.
+	Vault, VaultToken string
+	// Tower, as KEY@HOST:PORT, punishes and claims for the node while that is off. On mainnet it must be set, if only to [None].
+	// TowerToken is from the tower's operator, and enrols each new channel.
+	Tower, TowerToken string
 }
+
+// None declines a service by name.
+const None = config.Declined
 
 func (chain Chain) settings() (*config.Config, error) {
 	c := config.DefaultOn(strings.TrimSpace(string(cmp.Or(chain.Network, Regtest))), config.Phone)
@@ -47,12 +56,14 @@ func (chain Chain) settings() (*config.Config, error) {
 	c.Chain.URL, c.Chain.User, c.Chain.Password, c.Chain.CookieFile = chain.URL, chain.User, chain.Password, chain.CookieFile
 	c.Chain.Fees, c.Chain.TrustedLink = cmp.Or(chain.Fees, c.Chain.Fees), chain.TrustedLink
 	c.Chain.Electrum, c.Chain.HubElectrum = slices.Clone(chain.Electrum), slices.Clone(chain.HubElectrum)
+	c.Vault = config.Keeper{Address: chain.Vault, Token: chain.VaultToken}
+	c.Tower = config.Keeper{Address: chain.Tower, Token: chain.TowerToken}
 	c.Trim()
-	return c, c.Check()
+	return c, c.CheckNew()
 }
 
-// Create makes a new node in dir, which must be empty or absent. It is the directory that
-// `spliced init` makes. Have the user keep a copy of the file "seed" in it.
+// Create makes a new node in dir, which must be empty or absent. The program `spliced`
+// can run it too. Have the user keep a copy of the file "seed" in it.
 // That file is not encrypted, so on mainnet use [CreateEncrypted] or [CreateWith].
 func Create(dir string, chain Chain) error {
 	c, err := chain.settings()
@@ -62,23 +73,23 @@ func Create(dir string, chain Chain) error {
 	if Network(c.Network) == Mainnet {
 		return errors.New("a seed for mainnet is not stored unencrypted; use CreateEncrypted, or CreateWith")
 	}
-	return config.Dir(dir).Create(c, config.NewSecrets(c.Consensus()))
+	return config.Dir(dir).CreateBrief(c, config.NewSecrets(c.Consensus()))
 }
 
 // CreateWith is Create for a new secret that the app keeps. It is written nowhere, so start the node with
-// [StartWith]. One that has been used before needs [Restore].
+// [StartWith]. One that has been used before needs [Restore]. If the first start finds signs of such use, it restores the node itself.
 func CreateWith[S Secret](dir string, chain Chain, secret S) error {
 	c, secrets, err := prepare(chain, secret)
 	if err != nil {
 		return err
 	}
-	return config.Dir(dir).Create(c, secrets)
+	return config.Dir(dir).CreateBrief(c, secrets)
 }
 
 // Restore is CreateWith for the secret of a node whose directory is lost. Its old channels close. The node reads the chain from
 // a height before its first coin or channel. If that is zero, Restore asks the chain server for the height of the phrase's birthday.
 // With no birthday, or on regtest, the node reads from the start. A height is lowered if the chain servers show that it may be too high.
-// If they are out of reach, the first start needs one, and checks it then.
+// If they are out of reach, the first start needs one, and checks it then. A wallet that has a vault needs [RestoreFromVault].
 func Restore[S Secret](dir string, chain Chain, secret S, height int32) error {
 	c, secrets, err := prepare(chain, secret)
 	if err != nil {
@@ -90,7 +101,18 @@ func Restore[S Secret](dir string, chain Chain, secret S, height int32) error {
 	if err := cmp.Or(err, c.Check()); err != nil {
 		return err
 	}
-	return config.Dir(dir).Create(c, secrets)
+	return createFenced(dir, c, secrets)
+}
+
+// createFenced supersedes the old device at any vault that the settings name.
+func createFenced(dir string, c *config.Config, secrets config.Secrets) error {
+	if err := config.Dir(dir).CheckUnused(); err != nil {
+		return err
+	}
+	if err := machine.FenceVault(context.Background(), c, &secrets); err != nil {
+		return err
+	}
+	return config.Dir(dir).CreateBrief(c, secrets)
 }
 
 // RestoreBackup is Restore from a file that the method Backup wrote. That also brings back the node's history, and lets it
@@ -108,7 +130,7 @@ func RestoreBackup[S Secret](dir string, chain Chain, secret S, file string) err
 		return errors.New("the backup is not a phone's")
 	}
 	secrets.Backup = verified.Groups
-	return config.Dir(dir).Create(c, secrets)
+	return createFenced(dir, c, secrets)
 }
 
 // prepare checks what is to be written for a secret that the app keeps.

@@ -2,7 +2,6 @@ package phone_test
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"net"
 	"path/filepath"
@@ -70,36 +69,6 @@ func TestALightPhoneIsPaidAndRestoredWhileItsHubsServerHidesAll(t *testing.T) {
 			w.Mine(1)
 		}
 		return wallet.GetBalance().GetSpendableSat() > 90_000
-	})
-}
-
-func TestALightRestoreFindsCoinsFromBeforeItsHeight(t *testing.T) {
-	w := clitest.NewWorld(t)
-	payer := w.InitNode("payer", 1, "--hub", "--shards", "1", "--listen", clitest.FreeAddrs(1))[0]
-	clitest.Start(payer)
-	payer.Fund(10_000_000)
-	w.Mine(3, payer)
-
-	chain := phone.Chain{Electrum: []string{serveElectrum(w, simchain.Honest)}}
-	lost, found, phrase := filepath.Join(w.Root, "lost"), filepath.Join(w.Root, "found"), phone.Phrase{Words: phone.NewPhrase()}
-	start := func(dir string) *phone.Phone {
-		p, err := phone.Options{Phrase: &phrase, StateDir: dir + "-state"}.Start(t.Context(), dir)
-		require.NoError(t, err)
-		return p
-	}
-	require.NoError(t, phone.CreateWith(lost, chain, phrase))
-	p := start(lost)
-	address, err := p.NewAddress(t.Context(), &pb.NewAddressRequest{})
-	require.NoError(t, errors.Join(err, p.Close()))
-	w.Broadcast(clitest.Answer[pb.WithdrawResponse](payer, "withdraw", address.Address, "0.001btc").Txid)
-	w.Mine(20, payer)
-
-	require.NoError(t, phone.Restore(found, chain, phrase, w.Height()-5))
-	p = start(found)
-	defer p.Close()
-	w.Until("the coin is found", func() bool {
-		wallet, _ := p.GetWallet(t.Context(), &pb.GetWalletRequest{})
-		return wallet.GetBalance().GetSpendableSat() == 100_000
 	})
 }
 

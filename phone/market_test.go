@@ -9,8 +9,8 @@ import (
 	"github.com/btcsuite/btcd/wire/v2"
 	"github.com/stretchr/testify/require"
 
-	"harborlane.example/spliced/internal/app/api"
 	"harborlane.example/spliced/internal/app/cli/clitest"
+	"harborlane.example/spliced/internal/network/destination"
 	"harborlane.example/spliced/phone"
 	pb "harborlane.example/spliced/proto/spliced/v1"
 )
@@ -27,7 +27,7 @@ func TestAnOfflineStartDoesNotGuessTheMarketsRate(t *testing.T) {
 	defer func() { require.NoError(t, p.Close()) }()
 	made, err := p.NewAddress(ctx, &pb.NewAddressRequest{})
 	require.NoError(t, err)
-	script, err := api.AddressScript(made.Address, &chaincfg.RegressionNetParams)
+	script, err := destination.AddressScript(made.Address, &chaincfg.RegressionNetParams)
 	require.NoError(t, err)
 	_, err = w.Sim.Fund(wire.NewTxOut(700_000, script), wire.NewTxOut(700_000, script), wire.NewTxOut(700_000, script))
 	require.NoError(t, err)

@@ -18,8 +18,8 @@ import (
 	"github.com/btcsuite/btcd/wire/v2"
 	"github.com/stretchr/testify/require"
 
-	"harborlane.example/spliced/internal/app/api"
 	"harborlane.example/spliced/internal/app/cli/clitest"
+	"harborlane.example/spliced/internal/network/destination"
 	"harborlane.example/spliced/phone"
 	pb "harborlane.example/spliced/proto/spliced/v1"
 )
@@ -100,7 +100,7 @@ func TestAPhoneStartsOfflineCatchesUpAndIsRestored(t *testing.T) {
 	require.Contains(t, start(dir, -1).Stale, "chain server")
 	made, err := p.NewAddress(ctx, &pb.NewAddressRequest{})
 	require.NoError(t, err)
-	script, err := api.AddressScript(made.Address, &chaincfg.RegressionNetParams)
+	script, err := destination.AddressScript(made.Address, &chaincfg.RegressionNetParams)
 	require.NoError(t, err)
 	pay := func(blocks int) {
 		_, err := w.Sim.Fund(wire.NewTxOut(700_000, script))

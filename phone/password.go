@@ -4,7 +4,7 @@ import (
 	"cmp"
 
 	"harborlane.example/spliced/internal/app/config"
-	"harborlane.example/spliced/internal/keys"
+	"harborlane.example/spliced/internal/bolt/keys"
 )
 
 // Why an encrypted seed was not opened. Test for them with errors.Is.
@@ -22,7 +22,7 @@ func CreateEncrypted(dir string, chain Chain, password string) error {
 	}
 	secrets := config.NewSecrets(c.Consensus())
 	secrets.Password = password
-	return config.Dir(dir).Create(c, secrets)
+	return config.Dir(dir).CreateBrief(c, secrets)
 }
 
 // ShowSeed returns the seed that a directory holds: its words, or on regtest 64 hex digits.

@@ -13,7 +13,8 @@ import (
 func TestAPhoneStartsFromAnEncryptedSeed(t *testing.T) {
 	w := clitest.NewWorld(t)
 	dir, chain := filepath.Join(w.Root, "phone"), phone.Chain{URL: w.Server.URL, User: w.Server.User, Password: w.Server.Password}
-	require.ErrorContains(t, phone.Create(dir, phone.Chain{Network: phone.Mainnet, URL: w.Server.URL}), "CreateEncrypted")
+	require.ErrorContains(t, phone.CreateEncrypted(dir, phone.Chain{Network: phone.Mainnet, URL: w.Server.URL}, "the first password"), "vault.address")
+	require.ErrorContains(t, phone.Create(dir, phone.Chain{Network: phone.Mainnet, URL: w.Server.URL, Vault: phone.None, Tower: phone.None}), "CreateEncrypted")
 	require.ErrorContains(t, phone.CreateEncrypted(dir, chain, ""), "at least 12")
 	require.NoError(t, phone.CreateEncrypted(dir, chain, "the first password"))
 	seed, err := phone.ShowSeed(dir, "the first password")

@@ -17,7 +17,8 @@ import (
 	"harborlane.example/spliced/internal/app/api"
 	"harborlane.example/spliced/internal/app/config"
 	"harborlane.example/spliced/internal/app/machine"
-	"harborlane.example/spliced/internal/keys"
+	"harborlane.example/spliced/internal/bolt/keys"
+	"harborlane.example/spliced/internal/contract/op"
 	pb "harborlane.example/spliced/proto/spliced/v1"
 	"harborlane.example/spliced/proto/spliced/v1/splicedv1connect"
 )
@@ -25,6 +26,10 @@ import (
 // DeclareStale says that dir has been restored from a backup, which a new device cannot find out by itself. Call it
 // before [Start]. The node then freezes its channels, and has them closed once the app calls Recover.
 func DeclareStale(dir string) error { return config.Dir(dir).DeclareStale() }
+
+// DismissUnread says that the user expects no money in the blocks before a restored node's height. From the next start on,
+// the balance is not incomplete for that reason.
+func DismissUnread(dir string) error { return config.Dir(dir).DismissUnread() }
 
 // Phone is a running node. It is safe for concurrent use.
 type Phone struct {
@@ -43,7 +48,12 @@ func Start(ctx context.Context, dir string, log *slog.Logger) (*Phone, error) {
 
 // StartWith is Start for a secret that the app keeps. It refuses another node's.
 func StartWith[S Secret](ctx context.Context, dir string, secret S, log *slog.Logger) (*Phone, error) {
-	return Options{Log: log}.start(ctx, dir, func() (keys.Root, error) { return rootOf(secret) })
+	o := Options{Log: log}
+	setup, err := o.loadWith(dir, func() (keys.Root, error) { return rootOf(secret) })
+	if err != nil {
+		return nil, err
+	}
+	return o.start(ctx, setup)
 }
 
 // Options are all the ways to start a node. Each may be left out.
@@ -62,27 +72,44 @@ type Options struct {
 
 // Start is the function [Start] with these options.
 func (o Options) Start(ctx context.Context, dir string) (*Phone, error) {
-	switch {
-	case o.Phrase != nil && o.Seed != nil:
-		return nil, errors.New("the options have both a Phrase and a Seed")
-	case config.Dir(dir).Contains(o.StateDir):
-		return nil, errors.New("the state directory must be outside the node's, or a stale backup would bring back its freshness mark too")
-	case o.Phrase != nil:
-		return o.start(ctx, dir, func() (keys.Root, error) { return rootOf(*o.Phrase) })
-	case o.Seed != nil:
-		return o.start(ctx, dir, func() (keys.Root, error) { return rootOf(*o.Seed) })
-	}
-	return o.start(ctx, dir, func() (keys.Root, error) { return unlock(dir, o.Password) })
-}
-
-func (o Options) start(ctx context.Context, dir string, seed func() (keys.Root, error)) (*Phone, error) {
-	log := cmp.Or(o.Log, slog.New(slog.DiscardHandler))
-	setup, err := machine.LoadWith(config.Dir(dir), seed)
+	setup, err := o.load(dir)
 	if err != nil {
 		return nil, err
 	}
-	setup.InApp = true
-	setup.Config.StateDir = cmp.Or(o.StateDir, setup.Config.StateDir)
+	return o.start(ctx, setup)
+}
+
+func (o Options) load(dir string) (machine.Setup, error) {
+	switch {
+	case o.Phrase != nil && o.Seed != nil:
+		return machine.Setup{}, errors.New("the options have both a Phrase and a Seed")
+	case config.Dir(dir).Contains(o.StateDir):
+		return machine.Setup{}, errors.New("the state directory must be outside the node's, or a stale backup would bring back its freshness mark too")
+	}
+	return o.loadWith(dir, func() (keys.Root, error) { return o.seed(dir) })
+}
+
+func (o Options) seed(dir string) (keys.Root, error) {
+	switch {
+	case o.Phrase != nil:
+		return rootOf(*o.Phrase)
+	case o.Seed != nil:
+		return rootOf(*o.Seed)
+	}
+	return unlock(dir, o.Password)
+}
+
+func (o Options) loadWith(dir string, seed func() (keys.Root, error)) (machine.Setup, error) {
+	setup, err := machine.LoadWith(config.Dir(dir), seed)
+	if err == nil {
+		setup.InApp = true
+		setup.Config.StateDir = cmp.Or(o.StateDir, setup.Config.StateDir)
+	}
+	return setup, err
+}
+
+func (o Options) start(ctx context.Context, setup machine.Setup) (*Phone, error) {
+	log := cmp.Or(o.Log, slog.New(slog.DiscardHandler))
 	m, err := setup.Start(ctx, log, nil)
 	if err != nil {
 		return nil, err
@@ -116,6 +143,11 @@ func (p *Phone) whyStopped() string {
 	}
 }
 
-// Failure gives the code of an error from one of the API's methods, and says whether to retry. It
+// Failure gives the code of an error from one of the API's methods or from a vault, and says whether to retry. It
 // returns nil for any other error.
-func Failure(err error) *pb.Error { return api.Detail(err) }
+func Failure(err error) *pb.Error {
+	if errors.As(err, new(*op.Error)) {
+		return api.Describe(err)
+	}
+	return api.Detail(err)
+}

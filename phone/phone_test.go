@@ -52,7 +52,7 @@ func TestASleepingPhoneIsWokenAndPaid(t *testing.T) {
 	require.NoError(t, err)
 	w.Until("the payer's channel is open", func() bool { return clitest.AtRest(payer.Channel(hub.Channel(opened.Channels[1]).ChannelId)) })
 
-	asked, err := p.SpliceOut(ctx, &pb.SpliceOutRequest{IdempotencyKey: "out", Channel: channel.Alias, AmountSat: 50_000})
+	asked, err := p.SpliceOut(ctx, &pb.SpliceOutRequest{IdempotencyKey: "out", Channel: channel.Alias, AmountSat: 50_000, Mode: pb.SpliceMode_SPLICE_MODE_SETTLEMENT})
 	require.NoError(t, err)
 	require.NoError(t, p.WaitUnneeded(ctx, channel.Alias))
 	require.Len(t, clitest.Answer[pb.ListSpliceRequestsResponse](hub, "settlement", "requests").Requests, 1, "the hub has it, so the phone may stop")
@@ -165,6 +165,10 @@ func TestANewPhoneIsPaid(t *testing.T) {
 	w.Until("an invoice that the channel can receive buys nothing", func() bool {
 		made, err := p.CreateInvoice(ctx, request)
 		return err == nil && made.Invoice.OpeningFeeMsat == 0
+	})
+	w.Until("an invoice that the channel can receive buys room only if that goes", func() bool {
+		made, err := p.CreateInvoice(ctx, request)
+		return err == nil && made.Invoice.OpeningFeeMsat == 0 && made.Invoice.FallbackFeeMsat == request.BuyChannel.OpeningFeeLimitMsat
 	})
 
 	channels, err := p.ListChannels(ctx, &pb.ListChannelsRequest{})

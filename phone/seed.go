@@ -6,7 +6,7 @@ import (
 
 	bip39 "github.com/blinklabs-io/go-bip39"
 
-	"harborlane.example/spliced/internal/keys"
+	"harborlane.example/spliced/internal/bolt/keys"
 )
 
 // Phrase is a node's root secret, as BIP 39 words. Whoever has it can spend the node's money. It gives other keys on each network.

@@ -13,11 +13,13 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/btcsuite/btcd/chainhash/v2"
 	"github.com/stretchr/testify/require"
 
 	"harborlane.example/spliced/internal/app/cli/clitest"
+	"harborlane.example/spliced/internal/bolt/keys"
 	"harborlane.example/spliced/internal/chain/chaintest"
 	"harborlane.example/spliced/internal/lab/simchain"
 	"harborlane.example/spliced/phone"
@@ -61,13 +63,36 @@ func TestAPhoneOnASignetIsRestoredFromItsPhrase(t *testing.T) {
 	})
 }
 
+func TestAnOldPhraseThatIsPassedOffAsNewIsRestored(t *testing.T) {
+	for name, pruned := range map[string]bool{"from its birthday": false, "with a warning if that is pruned": true} {
+		t.Run(name, func(t *testing.T) {
+			w := clitest.NewSignetWorld(t)
+			server := chaintest.NewFaulty(t, w.Server.URL)
+			chain := phone.Chain{
+				Network: phone.Signet, SignetChallenge: hex.EncodeToString(w.Server.Network.Challenge),
+				URL: server.URL, User: w.Server.User, Password: w.Server.Password,
+			}
+			w.Mine(3)
+			u := useSeed(w, chain, keys.NewPhrase(time.Now().AddDate(0, 0, -7)).Text())
+			if pruned {
+				server.Set(chaintest.Fault{PrunedBlocks: []chainhash.Hash{w.Sim.Block(1).Hash, w.Sim.Block(2).Hash}})
+			}
+			require.NoError(t, phone.CreateWith(u.dir, chain, u.phrase))
+			require.Equal(t, pruned, u.warnsOfUnreadBlocks())
+			if !pruned {
+				u.requireCoin()
+			}
+		})
+	}
+}
+
 func TestALightRestoreLowersItsHeightToTheBirthday(t *testing.T) {
 	w := clitest.NewSignetWorld(t)
 	w.Mine(10)
 	chain := phone.Chain{Network: phone.Signet, SignetChallenge: hex.EncodeToString(w.Server.Network.Challenge), Electrum: []string{serveElectrum(w, simchain.Honest)}}
 	found := filepath.Join(w.Root, "found")
 	require.NoError(t, phone.Restore(found, chain, phone.Phrase{Words: phone.NewDatedPhrase()}, w.Height()))
-	require.Contains(t, w.Machine(found, "").Read("spliced.toml"), "restore_height = 1\n")
+	require.Contains(t, strings.Split(w.Machine(found, "").Read("spliced.toml"), "\n"), "restore_height = 1")
 }
 
 // hangingUp drops each connection on which it is asked for a history.
@@ -99,7 +124,7 @@ func TestALightRestoreLowersItsHeightThoughAServerHangsUp(t *testing.T) {
 	chain := phone.Chain{Network: phone.Signet, SignetChallenge: hex.EncodeToString(w.Server.Network.Challenge), Electrum: servers}
 	found := filepath.Join(w.Root, "found")
 	require.NoError(t, phone.Restore(found, chain, phone.Phrase{Words: phone.NewDatedPhrase()}, w.Height()))
-	require.Contains(t, w.Machine(found, "").Read("spliced.toml"), "restore_height = 1\n")
+	require.Contains(t, strings.Split(w.Machine(found, "").Read("spliced.toml"), "\n"), "restore_height = 1")
 }
 
 func TestTheFirstStartChecksARestoreHeightThatNoServerCould(t *testing.T) {

@@ -9,7 +9,9 @@ import (
 	"time"
 
 	"harborlane.example/spliced/internal/app/api"
-	"harborlane.example/spliced/internal/ln"
+	"harborlane.example/spliced/internal/base/ln"
+	"harborlane.example/spliced/internal/contract/op"
+	"harborlane.example/spliced/internal/keeper/shipping"
 	pb "harborlane.example/spliced/proto/spliced/v1"
 )
 
@@ -85,8 +87,8 @@ func (p *Phone) WaitLocked(ctx context.Context, splice *pb.Splice) (*pb.Splice, 
 	})
 }
 
-// WaitUnneeded waits until no splice, payment or close needs the node to keep running. An app that the hub has woken
-// calls it before Close. It first waits as WaitCurrent does, and to hear from the peer of a channel that is not yet on chain.
+// WaitUnneeded waits until no splice, payment or close of a channel needs the node to keep running.
+// It first waits as WaitCurrent does, and to hear from the peer of a channel that is not yet on chain.
 func (p *Phone) WaitUnneeded(ctx context.Context, channel string) error {
 	// Until the peer has been heard, what the channel shows may be from before a sleep.
 	since, free := time.Now(), time.Time{}
@@ -123,17 +125,12 @@ func (p *Phone) Leave(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	_, err = awaitOffDuty(ctx, p, func() (*pb.ListChannelsResponse, error) {
-		for request := new(pb.ListChannelsRequest); ; {
-			page, err := p.ListChannels(ctx, request)
-			if err != nil || slices.ContainsFunc(page.Channels, unfinished) {
-				return nil, err
-			}
-			request.PageToken = page.NextPageToken
-			if request.PageToken == "" {
-				return page, nil
-			}
+	_, err = awaitOffDuty(ctx, p, func() (*[]*pb.Channel, error) {
+		channels, err := p.allChannels(ctx)
+		if err != nil || slices.ContainsFunc(*channels, unfinished) {
+			return nil, err
 		}
+		return channels, nil
 	})
 	return err
 }
@@ -165,7 +162,7 @@ func (p *Phone) findSplice(ctx context.Context, channel, key string) (*pb.Splice
 }
 
 // awaitOffDuty is await for the waits after which an app may stop the node. It looks only while the node has nothing left to do
-// about the chain. If ctx ends first, the error says what that was.
+// about the chain, and then seals the state in any vault. If ctx ends first, the error says what that was.
 func awaitOffDuty[T any](ctx context.Context, p *Phone, look func() (*T, error)) (*T, error) {
 	var last string
 	answer, err := await(ctx, p, func() (*T, error) {
@@ -175,7 +172,7 @@ func awaitOffDuty[T any](ctx context.Context, p *Phone, look func() (*T, error))
 			return nil, cmp.Or(refusal, err)
 		}
 		if err == nil {
-			last = duty
+			last = cmp.Or(duty, p.machine.Node.VaultStatus().Trouble)
 		}
 		if err == nil && duty == "" {
 			return look()
@@ -185,15 +182,35 @@ func awaitOffDuty[T any](ctx context.Context, p *Phone, look func() (*T, error))
 	if err != nil && ctx.Err() != nil && last != "" {
 		err = fmt.Errorf("%w: %s", err, last)
 	}
-	return answer, err
+	if err != nil {
+		return answer, err
+	}
+	if unsealed := p.machine.Node.Seal(ctx); unsealed != "" {
+		return nil, cmp.Or(p.superseded(), fmt.Errorf("%w: %s", ctx.Err(), unsealed))
+	}
+	return answer, nil
 }
 
-// await looks until there is an answer, or an error that a retry would not mend.
+// superseded returns a conflict if another device has taken over the wallet.
+func (p *Phone) superseded() error {
+	if status := p.machine.Node.VaultStatus(); status.State == shipping.Superseded {
+		return op.Errorf(op.Conflict, "%s", status.Trouble)
+	}
+	return nil
+}
+
+// await looks until there is an answer, or an error that a retry would not mend. A superseded phone stops looking once
+// it has sent what is due on chain, since the app may stop the node at that error.
 func await[T any](ctx context.Context, p *Phone, look func() (*T, error)) (*T, error) {
 	for {
 		answer, err := look()
 		if answer != nil || err != nil && ctx.Err() == nil && (p.stopped() || !Failure(err).GetRetryable()) {
 			return answer, err
+		}
+		if conflict := p.superseded(); conflict != nil {
+			if duty, err := p.machine.Node.Duty(ctx); err == nil && duty == "" {
+				return nil, conflict
+			}
 		}
 		select {
 		case <-time.After(poll):

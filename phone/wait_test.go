@@ -86,7 +86,9 @@ func TestAPhoneIsNotUnneededUntilItHasHeardItsHub(t *testing.T) {
 	c := newCustomer(t)
 	c.hub.Freeze()
 	c.keepsWaiting(c.waitUnneeded)
+	c.keepsWaiting(c.HandleWake)
 	require.NoError(t, syscall.Kill(c.hub.PID(), syscall.SIGCONT))
+	require.NoError(t, c.HandleWake(c.ctx))
 	require.NoError(t, c.waitUnneeded(c.ctx))
 }
 

@@ -14,6 +14,9 @@ func (c client) readLists(n *rig.Node) {
 	payments := answer[*pb.ListPaymentsResponse](c.need(n, &pb.ListPaymentsRequest{})).GetPayments()
 	invoices := answer[*pb.ListInvoicesResponse](c.need(n, &pb.ListInvoicesRequest{})).GetInvoices()
 	entries := answer[*pb.ExportBooksResponse](c.need(n, &pb.ExportBooksRequest{})).GetEntries()
+	if n != c.rig.Hub {
+		c.need(n, &pb.ListHistoryRequest{PageSize: 37})
+	}
 	requests := []proto.Message{
 		&pb.ListPaymentsRequest{Status: pb.PaymentStatus_PAYMENT_STATUS_FAILED, PageSize: 50},
 		&pb.ListInvoicesRequest{Status: pb.InvoiceStatus_INVOICE_STATUS_CANCELLED, PageSize: 50},

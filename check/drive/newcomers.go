@@ -3,6 +3,7 @@ package drive
 import (
 	"context"
 	"slices"
+	"strings"
 	"sync"
 	"syscall"
 	"time"
@@ -15,7 +16,7 @@ import (
 // Each round has a newcomer of each kind.
 const (
 	eager    = iota // makes two invoices at once, and then buys inbound capacity
-	drowsy          // is off until the hub wakes it, and from the second round on outgrows its channel
+	drowsy          // has a standing policy, is off until the hub wakes it, and from the second round on outgrows its channel
 	leaving         // takes everything out again
 	newKinds = iota
 )
@@ -37,6 +38,10 @@ func (c client) join(round context.Context, n *rig.Node, kind int) {
 	c.insist(n, &pb.QuoteChannelRequest{AmountMsat: amount})
 	for _, terms := range []*pb.BuyChannel{{OpeningFeeLimitMsat: amount}, {OpeningFeeLimitMsat: 1_999_999, TrustUnconfirmed: true}} {
 		c.insist(n, &pb.CreateInvoiceRequest{AmountMsat: amount, BuyChannel: terms})
+	}
+
+	if kind == drowsy {
+		c.setPolicy(n)
 	}
 
 	var running sync.WaitGroup
@@ -81,6 +86,23 @@ func (c client) join(round context.Context, n *rig.Node, kind int) {
 	}
 }
 
+// setPolicy gives a phone a standing policy, unless the run begins on an older release. The hub asks it for invoices before and after.
+func (c client) setPolicy(n *rig.Node) {
+	fetch := func(amount int64) {
+		c.insist(c.rig.Hub, &pb.RequestInvoiceRequest{NodeId: c.ids[n.Name], AmountMsat: amount, DescriptionHash: strings.Repeat("07", 32)})
+	}
+	if c.config.From != "" {
+		return
+	}
+	fetch(50_000_000)
+	set := &pb.SetReceivingRequest{Policy: &pb.ReceivingPolicy{FeeLimitMsat: 10_000_000, MinAmountMsat: 5000, TrustUnconfirmed: true}}
+	c.until(n, set, func(call *record.Call) bool {
+		return call.Refused() || call.OK() && answer[*pb.SetReceivingResponse](call).Warning == ""
+	})
+	fetch(4999)
+	fetch(50_000_000)
+}
+
 // outgrow has a phone paid more than its channel can receive, once that has confirmed, while the phone is harmed.
 func (c client) outgrow(round context.Context, n *rig.Node) {
 	ch := c.roomiest(n)
@@ -99,9 +121,11 @@ func (c client) outgrow(round context.Context, n *rig.Node) {
 
 // payFirst has a phone pay an invoice that buys a channel, and reads the balance that it leaves.
 func (c client) payFirst(n *rig.Node, amount int64, meanwhile func()) {
-	call := c.need(n, &pb.CreateInvoiceRequest{
-		IdempotencyKey: c.op, AmountMsat: amount, BuyChannel: &pb.BuyChannel{OpeningFeeLimitMsat: amount / 2, TrustUnconfirmed: true},
-	})
+	bill := &pb.CreateInvoiceRequest{IdempotencyKey: c.op, AmountMsat: amount}
+	if c.config.From != "" || answer[*pb.GetReceivingResponse](c.insist(n, &pb.GetReceivingRequest{})).GetPolicy() == nil {
+		bill.BuyChannel = &pb.BuyChannel{OpeningFeeLimitMsat: amount / 2, TrustUnconfirmed: true}
+	}
+	call := c.need(n, bill)
 	invoice := answer[*pb.CreateInvoiceResponse](call).GetInvoice()
 	p := payment{op: c.op, payer: pick(c, c.rig.Phones), payee: n, hash: invoice.GetPaymentHash()}
 	c.track(p)

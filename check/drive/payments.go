@@ -24,6 +24,7 @@ const (
 
 // payment is what is needed to look a payment up at both ends.
 type payment struct {
+	keyOwner     string // the named token that makes it, if one does
 	op           string
 	payer, payee *rig.Node
 	hash         string // empty for a keysend
@@ -203,7 +204,7 @@ func (c client) transfer(p payment, request proto.Message) *record.Call {
 func (c client) lookUp(p payment, call func(*rig.Node, proto.Message) *record.Call) {
 	request := &pb.GetPaymentRequest{PaymentHash: p.hash}
 	if p.hash == "" {
-		request.IdempotencyKey = p.op
+		request.IdempotencyKey, request.KeyOwner = p.op, p.keyOwner
 	}
 	if sent := answer[*pb.GetPaymentResponse](call(p.payer, request)).GetPayment(); sent != nil {
 		p.hash = sent.PaymentHash

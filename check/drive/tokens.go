@@ -45,12 +45,14 @@ func (c client) spend(round context.Context, token string) {
 		c.op = c.name("withdraw")
 		request := &pb.WithdrawRequest{IdempotencyKey: c.op, Address: c.outside(), AmountSat: sat, FeeLimitSat: 5000}
 		if c.tryAs(round, token, request) { // only its answer names a withdrawal's transaction
-			c.insist(c.rig.Hub, request)
+			repeat := proto.CloneOf(request)
+			repeat.KeyOwner = token
+			c.insist(c.rig.Hub, repeat)
 		}
 		return
 	}
 	c.op = c.name("pay")
-	p := payment{op: c.op, payer: c.rig.Hub, payee: pick(c, c.rig.Phones)}
+	p := payment{op: c.op, keyOwner: token, payer: c.rig.Hub, payee: pick(c, c.rig.Phones)}
 	c.track(p)
 	c.tryAs(round, token, &pb.KeysendRequest{IdempotencyKey: c.op, NodeId: c.ids[p.payee.Name], AmountMsat: sat * 1000, FeeLimitMsat: new(int64(1000))})
 }

@@ -13,7 +13,7 @@ func Allows(scope, method string) bool {
 	case "invoice":
 		return slices.Contains([]string{"GetInfo", "CreateInvoice", "SettleInvoice", "CancelInvoice", "GetInvoice", "ListInvoices", "DecodeInvoice"}, method)
 	case "read-only":
-		return slices.ContainsFunc([]string{"Get", "List", "Quote", "Decode", "Verify", "Subscribe", "Export"}, func(verb string) bool { return strings.HasPrefix(method, verb) })
+		return method != "ListForwards" && slices.ContainsFunc([]string{"Get", "List", "Quote", "Decode", "Verify", "Subscribe", "Export"}, func(verb string) bool { return strings.HasPrefix(method, verb) })
 	case "channels":
 		return Allows("read-only", method) || method == "ConnectPeer" || method == "OpenChannels"
 	}

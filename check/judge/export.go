@@ -98,11 +98,7 @@ func (j *judge) checkReconciled(node string) *pb.ExportBooksResponse {
 // expectRows notes the rows of a payment that succeeded.
 func (j *judge) expectRows(p *payment, kept int64) {
 	j.expectRow(p.payer, pb.EntryKind_ENTRY_KIND_PAYMENT, p.sent.PaymentHash, -p.amount, p.fee())
-	if p.sends[0].Start < j.upgradedAt(p.payee) { // a row from 0.3.0 has only the difference
-		j.expectRow(p.payee, pb.EntryKind_ENTRY_KIND_RECEIPT, p.sent.PaymentHash, p.amount-kept, 0)
-	} else {
-		j.expectRow(p.payee, pb.EntryKind_ENTRY_KIND_RECEIPT, p.sent.PaymentHash, p.amount, kept)
-	}
+	j.expectRow(p.payee, pb.EntryKind_ENTRY_KIND_RECEIPT, p.sent.PaymentHash, p.amount, kept)
 	j.labels[place{p.payer, pb.EntryKind_ENTRY_KIND_PAYMENT, p.sent.PaymentHash}] = label{key: p.sent.IdempotencyKey, payee: j.Nodes[p.payee]}
 	j.labels[place{p.payee, pb.EntryKind_ENTRY_KIND_RECEIPT, p.sent.PaymentHash}] = label{key: p.received.GetIdempotencyKey(), externalID: p.received.GetExternalId()}
 	if kept > 0 {

@@ -43,6 +43,7 @@ const (
 	Access        Promise = "access"
 	Export        Promise = "export"
 	FirstPayment  Promise = "first-payment"
+	Receiving     Promise = "receiving"
 	Inbound       Promise = "inbound"
 	Everything    Promise = "everything"
 	Quotes        Promise = "quotes"
@@ -101,7 +102,7 @@ type judge struct {
 	minersFees int64
 	rows       map[place]row
 	labels     map[place]label
-	// buying has the calls for an invoice that buys a channel, and openingsPaid counts each node's opening fees.
+	// buying has the calls for an invoice that buys a channel or for a policy that does, and openingsPaid counts each node's opening fees.
 	buying       []*record.Call
 	openingsPaid map[string]int
 	// pushes has the hub's splices that deliver a payment, by its hash, until that payment has been judged to have succeeded.
@@ -179,7 +180,7 @@ func newJudge(r *record.Record) *judge {
 	}
 	for _, c := range r.Calls {
 		j.ops[c.Op] = append(j.ops[c.Op], c)
-		if request, ok := c.Request.(*pb.CreateInvoiceRequest); ok && request.BuyChannel != nil {
+		if request, ok := c.Request.(*pb.CreateInvoiceRequest); ok && request.BuyChannel != nil || policyIn(c) != nil {
 			j.buying = append(j.buying, c)
 		}
 		if request, ok := c.Request.(*pb.CloseChannelRequest); ok && !strings.HasPrefix(c.Op, record.Promised) {

@@ -18,10 +18,11 @@ func openingFees(amountMsat int64) (fees []int64) {
 
 func isNewcomer(node string) bool { return strings.HasPrefix(node, record.Newcomer) }
 
-// orders returns the calls that asked a node for an invoice that buys a channel, on trust.
+// orders returns the calls that asked a node for an invoice that buys a channel on trust, or set a policy that does.
 func (j *judge) orders(node string) []*record.Call {
 	return slices.DeleteFunc(slices.Clone(j.buying), func(c *record.Call) bool {
-		return c.Node != node || !c.Request.(*pb.CreateInvoiceRequest).BuyChannel.TrustUnconfirmed
+		request, isInvoice := c.Request.(*pb.CreateInvoiceRequest)
+		return c.Node != node || isInvoice && !request.BuyChannel.TrustUnconfirmed
 	})
 }
 
@@ -62,6 +63,8 @@ func (j *judge) checkOffers() {
 			if terms != nil && !terms.TrustUnconfirmed || fee > terms.GetOpeningFeeLimitMsat() || fee != 0 && !slices.Contains(openingFees(request.AmountMsat), fee) {
 				j.breach(FirstPayment, "{%v} got an invoice with an opening fee of %d msat in %v", request, fee, c)
 			}
+		case *pb.RequestInvoiceResponse:
+			j.checkRequest(c)
 		case *pb.GetBalanceResponse:
 			j.checkUnconfirmed(c, answer.Channels)
 		case *pb.CloseChannelResponse:

@@ -87,6 +87,8 @@ func (j *judge) checkLists() {
 			right = isNarrowed(answer.Invoices, invoices[c.Node], func(i *pb.Invoice) bool {
 				return within(i.CreatedAt, r.CreatedFrom, r.CreatedUntil) && (r.Status == 0 || i.Status == r.Status) && (r.ExternalId == "" || i.ExternalId == r.ExternalId)
 			})
+		case *pb.ListHistoryResponse:
+			j.checkOneHistory(c.Node, answer.Entries)
 		case *pb.ExportBooksResponse:
 			if c.Op == record.Narrowed {
 				j.checkSpan(c, answer)

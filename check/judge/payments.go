@@ -23,6 +23,7 @@ type payment struct {
 	payer, payee string
 	amount       int64
 	openingFee   int64 // that its invoice lets the hub keep
+	standing     bool  // its invoice names a standing order, so that its payer pays the forwarding fee
 	calls        []*record.Call
 	sends        []*record.Call // those that ask for the payment
 	sent         *pb.Payment    // in the final reads, like received; nil if unknown
@@ -35,7 +36,7 @@ func keyOf(c *record.Call) string {
 
 func (j *judge) checkPayment(op string, calls []*record.Call) {
 	p := &payment{op: op, calls: calls}
-	read := false
+	read, limit := false, int64(0)
 	for _, c := range calls {
 		switch request := c.Request.(type) {
 		case *pb.CreateInvoiceRequest:
@@ -46,6 +47,9 @@ func (j *judge) checkPayment(op string, calls []*record.Call) {
 				j.checkOtherAmount(op, c)
 			} else if c.OK() {
 				p.openingFee = invoiceIn(c).GetOpeningFeeMsat()
+				if invoiceIn(c).GetFallbackFeeMsat() > 0 {
+					limit = j.limitOf(c)
+				}
 			}
 		case *pb.PayInvoiceRequest:
 			p.payer, p.sends = c.Node, append(p.sends, c)
@@ -67,6 +71,9 @@ func (j *judge) checkPayment(op string, calls []*record.Call) {
 				p.received = invoiceIn(c)
 			}
 		}
+	}
+	if limit > 0 {
+		j.priceAtArrival(p, limit)
 	}
 	j.checkInvoiceKey(p)
 	if len(p.sends) == 0 {
@@ -137,7 +144,7 @@ func (j *judge) checkOutcome(p *payment) {
 }
 
 func (p *payment) fee() int64 {
-	if p.payer == record.Hub || p.payee == record.Hub || p.openingFee > 0 {
+	if p.payer == record.Hub || p.payee == record.Hub || p.openingFee > 0 && !p.standing {
 		return 0
 	}
 	return forwardingFee(p.amount)
@@ -232,7 +239,6 @@ func (j *judge) checkRefusals(p *payment) {
 		switch channel := c.Request.(interface{ GetChannel() string }).GetChannel(); {
 		case c.Result == "conflict" && len(rivals) > 0:
 		case c.Result == "rejected" && actedBy(calling(p.calls, "CancelInvoice"), c.End):
-		case c.Result == "no_route" && j.hintOutdated(p, c):
 		case c.Result != "conflict" && j.askedToClose(channel, c.End):
 		default:
 			j.breach(Refusals, "%s from %s to %s was refused for good, for no cause that a client gave: %v", p.op, p.payer, p.payee, c)

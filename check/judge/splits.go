@@ -25,9 +25,8 @@ func (j *judge) checkSplits() {
 			j.breach(Machines, "%v and %v have one key, and began two moves", first[key], c)
 		}
 	}
-	hasSlots := j.upgradedAt(record.Hub)
 	for _, c := range j.Calls {
-		if cluster, ok := c.Response.(*pb.GetClusterResponse); ok && c.Start >= hasSlots && cluster.Unsettled == "" && len(first) > 0 && !ownedOnce(cluster.Groups) {
+		if cluster, ok := c.Response.(*pb.GetClusterResponse); ok && cluster.Unsettled == "" && len(first) > 0 && !ownedOnce(cluster.Groups) {
 			j.breach(Machines, "%v says that all is settled, and not every slot has one shard: %v", c, cluster.Groups)
 		}
 	}

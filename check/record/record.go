@@ -52,7 +52,7 @@ type Record struct {
 	Grants []Grant
 	Faults []Fault
 	Exits  []Exit
-	// From is the number of the release that the nodes were upgraded from. 0.3.0 gives none.
+	// From is the number of the release that the nodes were upgraded from.
 	From string `json:",omitempty"`
 	// Calms are the moments from which every fault was repaired and no new work was begun.
 	Calms []float64

@@ -10,7 +10,7 @@ import (
 
 var releaseNumber = regexp.MustCompile(`version (\d+\.\d+\.\d+)`)
 
-// EarlierRelease returns the number of the release that the nodes begin on, if that is an earlier one and prints a number.
+// EarlierRelease returns the number of the release that the nodes begin on, if that is an earlier one.
 func (r *Rig) EarlierRelease() (string, error) {
 	if r.config.From == "" {
 		return "", nil
@@ -22,7 +22,7 @@ func (r *Rig) EarlierRelease() (string, error) {
 	if match := releaseNumber.FindSubmatch(out); match != nil {
 		return string(match[1]), nil
 	}
-	return "", nil
+	return "", fmt.Errorf("the earlier release must be 0.4.0 or later, and says %q", out)
 }
 
 // Outdated reports whether the process still has the earlier release.

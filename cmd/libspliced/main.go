@@ -62,9 +62,41 @@ func spliced_restore_backup(dir, chain, words, passphrase, file C.spliced_text) 
 	return failure(mobile.RestoreBackup(text(dir), text(chain), text(words), text(passphrase), text(file)))
 }
 
+//export spliced_dismiss_unread
+func spliced_dismiss_unread(dir C.spliced_text) *C.char {
+	return failure(mobile.DismissUnread(text(dir)))
+}
+
+//export spliced_inspect_vault
+func spliced_inspect_vault(chain, words, passphrase C.spliced_text, timeoutMs C.int32_t, state **C.char) *C.char {
+	found, err := mobile.InspectVault(text(chain), text(words), text(passphrase), int32(timeoutMs))
+	return deliver(state, found, err)
+}
+
+//export spliced_restore_from_vault
+func spliced_restore_from_vault(dir, chain, words, passphrase, ifOpen C.spliced_text, timeoutMs C.int32_t, state **C.char) *C.char {
+	found, err := mobile.RestoreFromVault(text(dir), text(chain), text(words), text(passphrase), text(ifOpen), int32(timeoutMs))
+	return deliver(state, found, err)
+}
+
+//export spliced_set_vault
+func spliced_set_vault(dir, stateDir, words, passphrase, vault, token C.spliced_text, acceptRisk, timeoutMs C.int32_t) *C.char {
+	return failure(mobile.SetVault(text(dir), text(stateDir), text(words), text(passphrase), text(vault), text(token), acceptRisk != 0, int32(timeoutMs)))
+}
+
 //export spliced_declare_stale
 func spliced_declare_stale(dir C.spliced_text) *C.char {
 	return failure(mobile.DeclareStale(text(dir)))
+}
+
+//export spliced_set_tower
+func spliced_set_tower(dir, address, token C.spliced_text) *C.char {
+	return failure(mobile.SetTower(text(dir), text(address), text(token)))
+}
+
+//export spliced_set_electrum
+func spliced_set_electrum(dir, chain C.spliced_text) *C.char {
+	return failure(mobile.SetElectrum(text(dir), text(chain)))
 }
 
 //export spliced_start

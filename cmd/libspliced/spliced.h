@@ -28,8 +28,17 @@ char *spliced_create(spliced_text dir, spliced_text chain, spliced_text words, s
 char *spliced_restore(spliced_text dir, spliced_text chain, spliced_text words, spliced_text passphrase, int32_t height);
 char *spliced_restore_backup(spliced_text dir, spliced_text chain, spliced_text words, spliced_text passphrase, spliced_text file);
 char *spliced_declare_stale(spliced_text dir);
+char *spliced_dismiss_unread(spliced_text dir);
+char *spliced_set_vault(spliced_text dir, spliced_text state_dir, spliced_text words, spliced_text passphrase,
+                        spliced_text vault, spliced_text token, int32_t accept_risk, int32_t timeout_ms);
+char *spliced_set_tower(spliced_text dir, spliced_text address, spliced_text token);
+char *spliced_set_electrum(spliced_text dir, spliced_text chain);
 
 // In the functions below, the last pointer takes the result, and must not be NULL. A failure sets the result to zero or NULL.
+char *spliced_inspect_vault(spliced_text chain, spliced_text words, spliced_text passphrase, int32_t timeout_ms, char **state);
+// if_open is "resume", "close", or empty to restore only a sealed state.
+char *spliced_restore_from_vault(spliced_text dir, spliced_text chain, spliced_text words, spliced_text passphrase,
+                                 spliced_text if_open, int32_t timeout_ms, char **state);
 char *spliced_start(spliced_text dir, spliced_text state_dir, spliced_text words, spliced_text passphrase, int32_t timeout_ms, spliced_node *node);
 char *spliced_call(spliced_node node, spliced_text method, spliced_text request, int32_t timeout_ms, char **answer);
 char *spliced_stop(spliced_node node);

@@ -10,7 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"harborlane.example/spliced/internal/app/cli/clitest"
-	"harborlane.example/spliced/internal/keys"
+	"harborlane.example/spliced/internal/bolt/keys"
 )
 
 const alertRules = "../../monitoring/alerts.yml"

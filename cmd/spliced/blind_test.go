@@ -14,9 +14,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"harborlane.example/spliced/internal/app/cli/clitest"
+	"harborlane.example/spliced/internal/bolt/invoice"
 	"harborlane.example/spliced/internal/chain"
 	"harborlane.example/spliced/internal/chain/chaintest"
-	"harborlane.example/spliced/internal/invoice"
 	pb "harborlane.example/spliced/proto/spliced/v1"
 )
 
@@ -30,7 +30,7 @@ func behindFaulty(w *clitest.World, machines ...*clitest.Machine) *chaintest.Fau
 }
 
 // saysItIsBlind checks every place where a hub machine shows that.
-func saysItIsBlind(m *clitest.Machine, kind chain.Blindness) {
+func saysItIsBlind(m *clitest.Machine, kind chain.UnsyncedCause) {
 	m.Until("it is blind", func() bool { return metric(m, fmt.Sprintf("spliced_chain_blind{reason=%q}", kind)) == 1 })
 	status, _ := get(m, "/readyz", "")
 	require.Equal(m, http.StatusServiceUnavailable, status)
@@ -47,7 +47,7 @@ func isReady(m *clitest.Machine) bool {
 
 func TestAMachineThatCannotSeeTheChainGivesUpItsLeads(t *testing.T) {
 	t.Parallel()
-	for kind, fault := range map[chain.Blindness]func(tip chain.Cursor) chaintest.Fault{
+	for kind, fault := range map[chain.UnsyncedCause]func(tip chain.Cursor) chaintest.Fault{
 		chain.Silent:  func(chain.Cursor) chaintest.Fault { return chaintest.Fault{Down: true} },
 		chain.Starved: func(chain.Cursor) chaintest.Fault { return chaintest.Fault{Pruned: true} },
 		chain.Behind:  func(tip chain.Cursor) chaintest.Fault { return chaintest.Fault{StuckAt: tip} },
@@ -119,7 +119,7 @@ func invoiceFrom(m *clitest.Machine) *pb.Invoice {
 
 func TestAHubThatCannotSeeTheChainForwardsNothing(t *testing.T) {
 	t.Parallel()
-	for kind, syncing := range map[chain.Blindness]bool{chain.Syncing: true, chain.Behind: false} {
+	for kind, syncing := range map[chain.UnsyncedCause]bool{chain.Syncing: true, chain.Behind: false} {
 		t.Run(string(kind), func(t *testing.T) {
 			t.Parallel()
 			v := newVillage(t)

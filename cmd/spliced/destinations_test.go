@@ -8,6 +8,7 @@ import (
 	"strconv"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/btcsuite/btcd/address/v2/bech32"
 	"github.com/stretchr/testify/require"
@@ -21,11 +22,20 @@ const shopMetadata = `[["text/plain","Tea"]]`
 
 var shopHash = fmt.Sprintf("%x", sha256.Sum256([]byte(shopMetadata)))
 
-// shopServer serves LNURL-pay in front of a node.
-func shopServer(t *testing.T, node api.Client) *httptest.Server {
+// shopServer serves LNURL-pay in front of a node, and passes on the invoices that it is given for a voucher.
+func shopServer(t *testing.T, node api.Client, vouchers chan<- string) *httptest.Server {
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if r.URL.Path == "/.well-known/lnurlp/shop" {
-			fmt.Fprintf(w, `{"tag":"payRequest","callback":"http://%s/pay","minSendable":1000,"maxSendable":9000000,"metadata":%q}`, r.Host, shopMetadata)
+			fmt.Fprintf(w, `{"tag":"payRequest","callback":"http://%s/pay","minSendable":1000,"maxSendable":9000000,"commentAllowed":20,"metadata":%q}`, r.Host, shopMetadata)
+			return
+		}
+		switch r.URL.Path {
+		case "/voucher":
+			fmt.Fprintf(w, `{"tag":"withdrawRequest","callback":"http://%s/redeem","k1":"1","maxWithdrawable":7000,"defaultDescription":"Gift"}`, r.Host)
+			return
+		case "/redeem":
+			vouchers <- r.FormValue("pr")
+			fmt.Fprint(w, `{"status":"OK"}`)
 			return
 		}
 		amount, _ := strconv.ParseInt(r.FormValue("amount"), 10, 64)
@@ -33,7 +43,7 @@ func shopServer(t *testing.T, node api.Client) *httptest.Server {
 		if err != nil {
 			w.WriteHeader(http.StatusServiceUnavailable)
 		}
-		fmt.Fprintf(w, `{"pr":%q}`, made.GetInvoice().GetText())
+		fmt.Fprintf(w, `{"pr":%q,"successAction":{"tag":"message","message":"Noted: %s"}}`, made.GetInvoice().GetText(), r.FormValue("comment"))
 	}))
 	t.Cleanup(server.Close)
 	return server
@@ -42,7 +52,8 @@ func shopServer(t *testing.T, node api.Client) *httptest.Server {
 func TestAPhonePaysEachKindOfDestination(t *testing.T) {
 	t.Parallel()
 	v := newVillage(t)
-	shop := shopServer(t, withToken(v.bob, v.bob.Text("token", "invoice")))
+	vouchers := make(chan string, 100)
+	shop := shopServer(t, withToken(v.bob, v.bob.Text("token", "invoice")), vouchers)
 	host := shop.Listener.Addr().String()
 	v.alice.Edit("spliced.toml", "[wallet]", fmt.Sprintf("[lnurl]\nprivate_hosts = [%q]\n[wallet]", host))
 	v.open()
@@ -66,6 +77,16 @@ func TestAPhonePaysEachKindOfDestination(t *testing.T) {
 	}
 	require.Len(t, clitest.Answer[pb.ListInvoicesResponse](v.bob, "invoice", "list", "--status", "paid").Invoices, 4)
 
+	commented := []string{"pay", address, "1000sat", "--comment", "no sugar", "--key", "commented"}
+	v.Until("the payment is made", func() bool { return v.alice.Try(commented...).Status == 0 })
+	require.Contains(t, v.alice.Text(commented...), "Noted: no sugar")
+	require.Equal(t, "unsupported", v.alice.Refusal("pay", "lnurlw://"+host+"/voucher", "1sat").Code)
+	v.alice.Text("redeem", "lnurlw://"+host+"/voucher")
+	require.Zero(t, v.bob.Insist("pay", <-vouchers).Status)
+	for _, shown := range []string{`receipt +succeeded +7sat .*Gift`, `payment +succeeded .*` + address + ` +no sugar`, address + ` +Tea`} {
+		require.Regexp(t, shown, v.alice.Text("history"))
+	}
+
 	limited := withToken(v.alice, v.alice.Text("token", "create", "tips", "--methods", "PayLightningAddress", "--daily-limit", "1500sat", "--expires", "1d"))
 	tip := func(key string) (code string) {
 		v.Until("the tip has a final answer", func() bool {
@@ -78,6 +99,27 @@ func TestAPhonePaysEachKindOfDestination(t *testing.T) {
 	require.Equal(t, []string{"", "", "limit_exceeded"}, []string{tip("a"), tip("a"), tip("b")})
 
 	require.Equal(t, "Tea shop", clitest.Answer[pb.DecodeDestinationResponse](v.alice, "decode", onChain).Label)
+	printed := "https://pay.example/TEA?LIGHTNING=" + strings.ToUpper(code)
+	require.Equal(t, strings.ToUpper(code), clitest.Answer[pb.DecodeDestinationResponse](v.alice, "decode", printed).LightningAddress)
+	paid := clitest.Answer[pb.PayLightningAddressResponse](v.alice, "pay", printed, "1000sat").Payment
+	require.EqualValues(t, 1_000_000, paid.DeliveredMsat)
+	require.Eventually(t, func() bool {
+		return clitest.Answer[pb.GetInvoiceResponse](v.bob, "invoice", "show", paid.PaymentHash, "--check-final").Final
+	}, time.Minute, 10*time.Millisecond)
+	require.Equal(t, invoice, clitest.Answer[pb.DecodeDestinationResponse](v.alice, "decode", "\uFEFFlightning:"+invoice).Invoice)
+	require.Equal(t, "invalid", v.alice.Refusal("decode", "lightning:bitcoin:?lightning="+invoice).Code)
+	require.Equal(t, "a b", clitest.Answer[pb.DecodeDestinationResponse](v.alice, "decode", onChain+"&message=a%0A%E2%80%AEb").Description)
+	for _, other := range []string{v.alice.ID + "@127.0.0.1:9735", "₿alice@example.com", "lni1qqs", "bitcoin:?sp=sp1qqs"} {
+		for _, args := range [][]string{{"decode", other}, {"pay", other, "1000sat"}, {"invoice", "decode", other}, {"withdraw", other, "1000sat"}} {
+			require.Equal(t, "unsupported", v.alice.Refusal(args...).Code, args)
+		}
+	}
+	for _, broken := range []string{"lno1qqs", "bitcoin:?lno=lno1qqs"} {
+		require.Equal(t, "invalid", v.alice.Refusal("decode", broken).Code)
+		require.Equal(t, "invalid", v.alice.Refusal("pay", broken, "1000sat").Code)
+		require.Equal(t, "unsupported", v.alice.Refusal("invoice", "decode", broken).Code)
+	}
+	require.Empty(t, clitest.Answer[pb.DecodeDestinationResponse](v.alice, "decode", onChain+"&lno=lno1qqs").Offer, "the address can still be paid")
 	require.Equal(t, "amount_sat", v.hub.Refusal("withdraw", onChain, "all").Field)
 	require.EqualValues(t, 50_000, clitest.Answer[pb.WithdrawResponse](v.hub, "pay", onChain).AmountSat)
 	channel := clitest.Answer[pb.ListChannelsResponse](v.alice, "channels").Channels[0].Alias
@@ -87,4 +129,28 @@ func TestAPhonePaysEachKindOfDestination(t *testing.T) {
 	signature := v.alice.Text("message", "sign", "-m", "my push token ")
 	v.hub.Text("message", "verify", v.alice.ID, signature, "--message", "my push token ")
 	require.Equal(t, "SIGNATURE", v.hub.Refusal("message", "verify", v.alice.ID, signature, "-m", "my push token").Field)
+}
+
+func TestAPhoneIsEmptied(t *testing.T) {
+	t.Parallel()
+	v := newVillage(t)
+	v.open()
+	open := clitest.Answer[pb.CreateInvoiceResponse](v.bob, "invoice", "create").Invoice.Text
+	all := []string{"pay", open, "all", "--key", "all"}
+	require.Zero(t, v.alice.Insist(all...).Status)
+	require.Contains(t, v.alice.Text(all...), "succeeded", "a repeat is for the same amount")
+	left := clitest.Answer[pb.GetBalanceResponse](v.alice, "balance")
+	require.LessOrEqual(t, left.Channels.SpendableMsat, int64(1), "rounding the fee may leave that")
+	require.Positive(t, left.Channels.ReserveMsat)
+
+	channel, address := clitest.Answer[pb.ListChannelsResponse](v.alice, "channels").Channels[0].Alias, v.bob.Text("address")
+	_, err := withToken(v.alice, v.alice.Text("token", "create", "closer", "--methods", "CloseChannel", "--daily-limit", "none", "--expires", "1d")).
+		CloseChannel(t.Context(), &pb.CloseChannelRequest{Channel: channel, Address: address})
+	require.Equal(t, []string{"forbidden", "address"}, []string{api.Detail(err).GetCode(), api.Detail(err).GetField()})
+	v.alice.Text("close", channel, address)
+	v.Until("the close is signed", func() bool { return v.alice.Channel(channel).ClosingTxid != "" })
+	v.Broadcast(v.alice.Channel(channel).ClosingTxid)
+	v.Mine(3, v.alice, v.bob)
+	require.Equal(t, left.TotalMsat/1000, clitest.Answer[pb.GetWalletResponse](v.bob, "wallet").Balance.SpendableSat)
+	require.Zero(t, clitest.Answer[pb.GetBalanceResponse](v.alice, "balance").TotalMsat)
 }

@@ -13,7 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"harborlane.example/spliced/internal/app/cli/clitest"
-	"harborlane.example/spliced/internal/bolt3"
+	"harborlane.example/spliced/internal/bolt/bolt3"
 	"harborlane.example/spliced/internal/chain"
 	"harborlane.example/spliced/internal/cluster/store"
 	"harborlane.example/spliced/internal/lab/simchain"

@@ -15,7 +15,7 @@ import (
 	"harborlane.example/spliced/internal/app/api"
 	"harborlane.example/spliced/internal/app/cli/clitest"
 	"harborlane.example/spliced/internal/app/config"
-	"harborlane.example/spliced/internal/lnwire"
+	"harborlane.example/spliced/internal/bolt/lnwire"
 	pb "harborlane.example/spliced/proto/spliced/v1"
 )
 

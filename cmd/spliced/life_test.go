@@ -14,7 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"harborlane.example/spliced/internal/app/cli/clitest"
-	"harborlane.example/spliced/internal/groups/slot"
+	"harborlane.example/spliced/internal/contract/slot"
 	pb "harborlane.example/spliced/proto/spliced/v1"
 )
 

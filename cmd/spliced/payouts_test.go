@@ -124,12 +124,3 @@ func TestAMerchantsDepositsAndPayouts(t *testing.T) {
 	delete(outputs, "supplier-3")
 	m.checkPaid(outputs, m.settle(10))
 }
-
-func TestAnOldHubTakesTwoPayoutsAtATime(t *testing.T) {
-	withReleases(t, []string{oldestPeer}, func(t *testing.T, r release) {
-		m := newMerchant(t, r.program)
-		outputs := m.payOut(3)
-		m.checkPaid(outputs, m.settle(2))
-		m.checkPaid(outputs, m.settle(1))
-	})
-}

@@ -165,6 +165,35 @@ func TestACopyThatIsOnlyLookedAtLeavesItsOriginalCurrent(t *testing.T) {
 	require.False(t, recoveryOf(hub).Needed)
 }
 
+func TestACopyThatRehearsesAnUpgradeLeavesItsOriginalCurrent(t *testing.T) {
+	withReleases(t, []string{lastRelease}, func(t *testing.T, old release) {
+		v := villageOn(t, old.program)
+		v.open()
+		v.alice.Stop(syscall.SIGTERM)
+		v.bob.Stop(syscall.SIGTERM)
+		v.hub.Stop(syscall.SIGTERM)
+		data, original := filepath.Join(v.hub.Dir, "data"), filepath.Join(v.Root, "original")
+		require.NoError(t, os.Rename(data, original))
+		require.NoError(t, os.CopyFS(data, os.DirFS(original)))
+		v.hub.Program = ""
+		clitest.Start(v.hub)
+		v.hub.Text("export")
+		v.hub.Stop(syscall.SIGTERM)
+
+		require.NoError(t, os.RemoveAll(data))
+		require.NoError(t, os.Rename(original, data))
+		clitest.Start(v.alice, v.bob)
+		for _, program := range []string{old.program, ""} {
+			v.hub.Program = program
+			clitest.Start(v.hub)
+			require.False(t, recoveryOf(v.hub).Needed)
+			v.rest()
+			v.hub.Text("pay", invoiceFrom(v.alice).Text)
+			v.hub.Stop(syscall.SIGTERM)
+		}
+	})
+}
+
 func TestAClustersCurrentDisksCanBePutBackOnlyBeforeTheRecovery(t *testing.T) {
 	t.Parallel()
 	w := clitest.NewWorld(t)

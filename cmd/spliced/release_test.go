@@ -21,12 +21,12 @@ type release struct {
 	format  int
 }
 
-var releasedFormats = map[string]int{"c30e0fd": 4, "5e3de31": 5, oldestPeer: 6, lastRelease: 7}
+var releasedFormats = map[string]int{"c30e0fd": 4, "5e3de31": 5, "3576d47a": 6, oldestPeer: 7, lastRelease: 8}
 
 // This program talks to the releases from oldestPeer on, and shares a cluster with lastRelease.
 const (
-	oldestPeer  = "3576d47a"
-	lastRelease = "7a9505e0"
+	oldestPeer  = "7a9505e0"
+	lastRelease = "fe792340"
 )
 
 func pinnedData(format int) string { return fmt.Sprint("testdata/format", format) }
@@ -56,13 +56,13 @@ func TestAnOlderPhoneIsToldToUpgrade(t *testing.T) {
 	t.Parallel()
 	w := clitest.NewWorld(t)
 	hub := w.InitNode("hub", 1, "--hub", "--shards", "1", "--listen", clitest.FreeAddrs(1))[0]
-	w.Release = filepath.Join(dir, "5e3de31", "spliced")
+	w.Release = filepath.Join(dir, "3576d47a", "spliced")
 	old := w.InitNode("phone", 1)[0]
 	clitest.Start(hub, old)
 	info := clitest.Answer[pb.GetInfoResponse](hub, "info")
 	address := info.NodeId + "@" + info.Addresses[0]
 	old.Try("connect", address)
-	w.Until("the phone has been told", func() bool { return strings.Contains(old.Logged(), "upgrade it to release "+oldestPeer) })
+	w.Until("the phone has been told", func() bool { return strings.Contains(old.Logged(), "upgrade it to release 0.4.0") })
 	require.NotContains(t, hub.Text("peers"), " yes ")
 
 	old.Stop(syscall.SIGTERM)
@@ -99,7 +99,7 @@ func TestReleasesShareAChannelFromOpenToClose(t *testing.T) {
 	})
 }
 
-// A hub from before rolling upgrades is upgraded as CHANGELOG.md says, and also one machine at a time, which stops it until the last.
+// A hub that skips a format is upgraded with a stop, and also one machine at a time, which stops it until the last.
 func TestARunningHubIsUpgraded(t *testing.T) {
 	withReleases(t, []string{oldestPeer}, func(t *testing.T, old release) {
 		for name, upgrade := range map[string]func(*life){"all at once": (*life).upgradeAtOnce, "one at a time": (*life).upgradeInTurn} {
@@ -126,7 +126,7 @@ func (r release) upgradeRunning(t *testing.T, upgrade func(*life)) {
 		m.Stop(syscall.SIGTERM)
 		require.Equal(t, store.FormatVersion, formatOf(m))
 		m.Program = r.program
-		refuses(m, fmt.Sprint("it has format version ", store.FormatVersion, ", and this program reads"), "run")
+		refuses(m, fmt.Sprint(", and this program reads up to version ", r.format), "run")
 	}
 }
 

@@ -13,7 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"harborlane.example/spliced/internal/app/cli/clitest"
-	"harborlane.example/spliced/internal/format"
+	"harborlane.example/spliced/internal/base/format"
 	"harborlane.example/spliced/internal/lab/nextrelease"
 	pb "harborlane.example/spliced/proto/spliced/v1"
 )

@@ -28,11 +28,11 @@ func TestAMainnetSeedIsEncryptedByDefault(t *testing.T) {
 		"at least 12 characters": {"--seed-password-file", passwordFile(w, "short")},
 		"must be outside":        {"--seed-password-file", filepath.Join(node.Dir, "password")},
 	} {
-		require.Contains(t, node.Try(append([]string{"init", "--network", "mainnet"}, flags...)...).Stderr, want)
+		require.Contains(t, node.Try(append([]string{"init", "--network", "mainnet", "--no-vault", "--no-tower"}, flags...)...).Stderr, want)
 		require.NoDirExists(t, node.Dir)
 	}
 	node.Env = []string{"SPLICED_SEED_PASSWORD_FILE=" + passwordFile(w, "the-first-password")}
-	node.Text("init", "--network", "mainnet")
+	node.Text("init", "--network", "mainnet", "--no-vault", "--no-tower")
 	require.Regexp(t, encryptedSeed, node.Read("seed"))
 	words := strings.Fields(node.Text("seed", "show"))
 	require.Len(t, words, 24)

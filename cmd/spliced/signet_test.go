@@ -114,17 +114,22 @@ func TestInitForMainnet(t *testing.T) {
 	require.NoError(t, os.WriteFile(seed, []byte(strings.Repeat("ab", 32)), 0o600))
 	for want, flags := range map[string][]string{
 		"--lone-hub":        {"--hub"},
+		"--replicas 3":      {"--hub", "--machines", "3"},
+		"needs a DNS name":  {"--hub", "--machines", "4"},
 		`or "mainnet"`:      {"--network", "testnet"},
 		"only for a signet": {"--signet-challenge", "51"},
 		"a script in hex":   {"--network", "signet", "--signet-challenge", "4c"},
 		"must use https":    {"--chain-url", "http://node.invalid:8332"},
 		"only for regtest":  {"--restore", seed},
+		"--no-vault":        nil,
+		"KEY@HOST:PORT":     {"--vault", "vault.example:9737"},
+		"--no-tower":        {"--no-vault"},
 		"user or password":  {"--chain-cookie-file", "cookie", "--chain-user", "me"},
 	} {
 		require.Contains(t, try(flags...).Stderr, want)
 		require.NoDirExists(t, node.Dir)
 	}
-	require.Zero(t, try("--lone-hub", "--plain-seed", "--chain-cookie-file", filepath.Join(w.Root, "cookie")).Status)
+	require.Zero(t, try("--lone-hub", "--announce", "hub.example.com:9735", "--plain-seed", "--chain-cookie-file", filepath.Join(w.Root, "cookie")).Status)
 	require.Contains(t, node.Read("spliced.toml"), `url = "http://127.0.0.1:8332"`)
 	require.Len(t, strings.Fields(node.Read("seed")), 24)
 
@@ -139,8 +144,8 @@ func TestInitForMainnet(t *testing.T) {
 
 	made := filepath.Join(node.Dir, "seed")
 	node = w.Machine(filepath.Join(w.Root, "restored"), "")
-	require.Regexp(t, "restore-height.*another network", try("--restore", made, "--chain-url", w.Server.URL, "--chain-user", w.Server.User,
+	require.Regexp(t, "restore-height.*another network", try("--no-vault", "--no-tower", "--restore", made, "--chain-url", w.Server.URL, "--chain-user", w.Server.User,
 		"--chain-password-file", filepath.Join(w.Root, "password")).Stderr)
 	require.Contains(t, node.Try("init", "--restore", made).Stderr, "is needed to restore a phrase")
-	require.Zero(t, try("--restore", made, "--plain-seed", "--restore-height", "900000", "--chain-url", w.Server.URL).Status)
+	require.Zero(t, try("--no-vault", "--no-tower", "--restore", made, "--plain-seed", "--restore-height", "900000", "--chain-url", w.Server.URL).Status)
 }

@@ -116,6 +116,6 @@ func copyNode(w *clitest.World, from, to string) {
 
 func formatOf(m *clitest.Machine) int {
 	var label struct{ Version int }
-	require.NoError(m, json.Unmarshal([]byte(m.Read("data/records/FORMAT")), &label))
+	require.NoError(m, json.NewDecoder(strings.NewReader(m.Read("data/records/FORMAT"))).Decode(&label))
 	return label.Version
 }

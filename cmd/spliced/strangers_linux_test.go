@@ -11,9 +11,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"harborlane.example/spliced/internal/app/cli/clitest"
-	"harborlane.example/spliced/internal/curve"
-	"harborlane.example/spliced/internal/lnwire"
-	"harborlane.example/spliced/internal/noise"
+	"harborlane.example/spliced/internal/bolt/lnwire"
+	"harborlane.example/spliced/internal/bolt/noise"
+	"harborlane.example/spliced/internal/crypto/curve"
 )
 
 func TestStrangersKeepNobodyFromAFullMachine(t *testing.T) {
@@ -47,7 +47,7 @@ func crowdIn(t *testing.T, m *clitest.Machine, addr string, strangers int) {
 		t.Cleanup(func() { conn.Close() })
 		require.NoError(t, conn.SetDeadline(time.Now().Add(time.Minute)))
 		if link, err := noise.NewIdentity(curve.NewSecret(rand.Reader)).Initiate(conn, curve.Point(id)); err == nil {
-			_ = link.Write([][]byte{lnwire.Encode(nil, &lnwire.Init{Features: lnwire.Offered()})}) // It may be closed at any time.
+			_ = link.Write([][]byte{lnwire.Encode(nil, &lnwire.Init{Features: lnwire.Offered(), Version: lnwire.OurVersion})}) // It may be closed at any time.
 		}
 	}
 }

@@ -1,12 +1,9 @@
 package main
 
 import (
-	"bytes"
-	"encoding/hex"
 	"fmt"
 	"os"
 	"path/filepath"
-	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -91,15 +88,21 @@ func TestSupportFindsACustomersPayments(t *testing.T) {
 			require.Equal(t, want, status, path)
 		}
 	}
+	support := v.hub.Text("token", "create", "support", "--methods", "read-only,ListForwards", "--expires", "never")
+	for token, may := range map[string]bool{readOnly: false, support: true} {
+		_, found := get(v.hub, "/search?q="+v.alice.ID, token)
+		require.Contains(t, found, v.channels[0])
+		require.Equal(t, may, strings.Contains(found, paid))
+	}
 	t.Run("browser", func(t *testing.T) {
-		link := v.hub.Text("page")
+		link := strings.Replace(v.hub.Text("page"), readOnly, support, 1)
 		for query, wanted := range map[string][]string{
 			v.alice.ID:        {"Customer", v.channels[0], paid, "failed: the next node failed it", `<span id="fees">1.432<`, `<dd id="local">1,200,001<`, "<h2>Alarms"},
 			paid:              {`href="#q=` + v.alice.ID, `href="#q=` + v.bob.ID, `<td class="good">settled`},
 			"%3Cimg%20src%3E": {"Search for a node id of 66 hex digits"},
 		} {
 			dom := browseUntil(t, link+"&q="+query, wanted...)
-			require.NotContains(t, dom, readOnly)
+			require.NotContains(t, dom, support)
 			require.NotContains(t, dom, "<img")
 		}
 	})
@@ -147,26 +150,20 @@ func TestTheHistoryOutlivesTheReplacementOfEveryDisk(t *testing.T) {
 	hub[1].Launch()
 	hub[2].Launch()
 	v.open()
-	paid := v.payBob()
-	hash, err := hex.DecodeString(paid)
-	require.NoError(t, err)
-	v.completeForwards(v.hub, paid)
-	for _, m := range hub {
-		folder := filepath.Join(m.Dir, "forwards")
-		m.Stop(syscall.SIGTERM)
-		require.NoError(t, os.RemoveAll(folder))
-		require.NoError(t, os.RemoveAll(filepath.Join(m.Dir, "data")))
-		clitest.Start(m)
-		m.Text("cluster", "status", "--wait")
-		v.Until("the machine has sealed a copy of the forward", func() bool {
-			indexes, _ := filepath.Glob(filepath.Join(folder, "*.index1"))
-			return slices.ContainsFunc(indexes, func(index string) bool {
-				data, _ := os.ReadFile(strings.TrimSuffix(index, ".index1") + ".log1")
-				return bytes.Contains(data, hash)
-			})
-		})
+	paid := []string{v.payBob(), v.payBob()} // The copy of a group brings only its last batch.
+	v.completeForwards(v.hub)
+	// A machine that keeps its groups joins them before it has looked for gaps, as one with a large history always does.
+	for _, lost := range [][]string{{"forwards", "data"}, {"forwards"}} {
+		for _, m := range hub {
+			m.Stop(syscall.SIGTERM)
+			for _, folder := range lost {
+				require.NoError(t, os.RemoveAll(filepath.Join(m.Dir, folder)))
+			}
+			clitest.Start(m)
+			m.Text("cluster", "status", "--wait", "--timeout", "3m")
+		}
+		require.ElementsMatch(t, paid, forwardedHashes(v.completeForwards(v.hub, "--status", "settled")))
 	}
-	require.Equal(t, []string{paid}, forwardedHashes(v.completeForwards(v.hub, "--status", "settled")))
 }
 
 func TestTheHistoryOutlivesTheDrainOfEveryMachine(t *testing.T) {

@@ -28,7 +28,7 @@ func benchCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use: "bench FILE", Short: "Run a workload on this host, or play this host's part in it; audit it and measure it", Args: cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
-			for _, name := range []string{"hub-machines", "hub-cores", "hub-shards", "hub-workers", "peer-hosts", "peer-processes", "turn-size"} {
+			for _, name := range []string{"hub-machines", "hub-cores", "hub-shards", "hub-workers", "hub-link-kbs", "peer-hosts", "peer-processes", "turn-size"} {
 				if n, _ := cmd.Flags().GetInt(name); n < 1 && cmd.Flags().Changed(name) {
 					return fmt.Errorf("%s: must be at least 1", name)
 				}
@@ -56,6 +56,7 @@ func benchCommand() *cobra.Command {
 	flags.IntVar(&options.HubCores, "hub-cores", 0, "cores for the whole hub, enforced by CPU affinity (default three eighths of them)")
 	flags.IntVar(&options.HubShards, "hub-shards", 0, "shards of the hub (default that of spliced init)")
 	flags.IntVar(&options.HubWorkers, "hub-workers", 0, "the most threads that share a turn on each hub machine (default what spliced run would choose)")
+	flags.IntVar(&options.HubLinkKBs, "hub-link-kbs", 0, "cap what each hub machine sends to the others at `N` kB a second")
 	flags.IntVar(&options.PeerProcesses, "peer-processes", 0, "processes that the peers share (default one per four other cores)")
 	flags.IntVar(&options.LonePeers, "lone-peers", 0, "give `N` more processes one peer each")
 	flags.IntVar(&options.TurnSize, "turn-size", 0, "open and audit the channels of `N` peers at a time, and stop offline phones (default if phones are online under 10% of the time)")
@@ -67,6 +68,8 @@ func benchCommand() *cobra.Command {
 	flags.BoolVar(&options.Outside, "outside", false, "hub hosts will be failed from outside: record their outages as faults")
 	flags.BoolVar(&options.NoForeground, "no-foreground", false, "let no peer say that it is in the foreground, so that all sign at once")
 	flags.BoolVar(&options.FullOnions, "full-onions", false, "pay with the standard onion, not the short one")
+	flags.BoolVar(&options.AboveDust, "above-dust", false, "raise each payment of dust to the least amount that has an output on the commitments")
+	flags.StringVar(&options.HubProgram, "hub-program", "", "the splicelab `program` of another release, which the hub's machines run in place of this one")
 	flags.StringVar(&options.NextProgram, "next-program", "", "the splicelab `program` of the next release, which a hub machine runs after an upgrade")
 	flags.BoolVar(&options.OwnCores, "own-cores", false, "give each hub machine cores of its own, as a workload with a fault of one machine does")
 	flags.BoolVar(&options.IgnoreRetryAfter, "ignore-retry-after", false, "let the payers retry sooner than an overloaded hub asks")
@@ -74,7 +77,7 @@ func benchCommand() *cobra.Command {
 	flags.StringVar(&files.json, "json", "", "write the result to this `PATH`")
 	flags.StringVar(&files.history, "history", "", "write what every client sent and got back to this `PATH`, as JSON Lines")
 	flags.StringVar(&options.Dir, "dir", "", "keep the logs and data in this new or empty `DIR`")
-	flags.BoolVar(&options.Profile, "profile", false, "write each process's CPU and heap profiles beside its log")
+	flags.BoolVar(&options.Profile, "profile", false, "write each process's CPU and heap profiles, and a trace of each fault, beside its log")
 	flags.BoolVar(&options.Listings, "listings", false, "time the API's lists and the status page during the run")
 	return cmd
 }

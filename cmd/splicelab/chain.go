@@ -13,10 +13,10 @@ import (
 	"github.com/btcsuite/btcd/wire/v2"
 	"github.com/spf13/cobra"
 
-	"harborlane.example/spliced/internal/app/api"
+	"harborlane.example/spliced/internal/base/ln"
 	"harborlane.example/spliced/internal/chain/consensus"
 	"harborlane.example/spliced/internal/lab/simchain"
-	"harborlane.example/spliced/internal/ln"
+	"harborlane.example/spliced/internal/network/destination"
 )
 
 // chainFlags says where the chain is, to the server and to the commands that work it.
@@ -143,7 +143,7 @@ func parseFund(args []string) (chainOrder, error) {
 	if strings.HasPrefix(strings.ToLower(args[0]), simchain.Signet.Bech32HRPSegwit+"1") {
 		network = simchain.Signet
 	}
-	script, err := api.AddressScript(args[0], network.Params)
+	script, err := destination.AddressScript(args[0], network.Params)
 	if err != nil {
 		return nil, fmt.Errorf("address: %w", err)
 	}

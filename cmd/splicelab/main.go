@@ -1,4 +1,4 @@
-// Splicelab runs a simulated chain, the demo and the benchmark. docs/lab.md is its manual.
+// Splicelab runs a simulated chain, the demo and the benchmark. docs/internals/lab.md is its manual.
 package main
 
 import (

@@ -70,6 +70,11 @@ func TestTheManualWorksAsWritten(t *testing.T) {
 		// That is her 400,000 sat, less the payment, the splice-out and the fee of each.
 		require.Regexp(t, `(?s)^In channels +296645750msat.*splicing out +0sat`, output[strings.LastIndex(output, "In channels"):])
 	})
+	t.Run("a whole wallet", func(t *testing.T) {
+		const history = `-2001200 msat, with a fee of 1200: Tea\n-3001300 msat, with a fee of 1300: Coffee\n` +
+			`\+48000000 msat, with a fee of 2000000: Pocket money\nTotal: 42997500 msat`
+		require.Regexp(t, history, follow(t, bin, "a-whole-wallet.md", "../.."))
+	})
 	t.Run("wallet example on a devnet", func(t *testing.T) {
 		require.Regexp(t, `(?s)The devnet is up.*Paid 2500000 msat\nLocked in [0-9a-f]{64}`, follow(t, bin, "wallets.md", "../.."))
 	})

@@ -7,18 +7,19 @@ import (
 	"slices"
 	"strings"
 
+	"harborlane.example/spliced/internal/contract/op"
 	"harborlane.example/spliced/internal/lab/audit"
-	"harborlane.example/spliced/internal/op"
 )
 
 func summarise(w io.Writer, r *audit.Result) {
-	fmt.Fprintf(w, "\npayments     %.1f a second on %d channels, %.2f%% succeeded, %d retries; generator lag p99 %v\n",
-		r.PaymentsPerS, r.Channels, 100*r.SettledShare, r.Retries, r.P99Lag)
+	fmt.Fprintf(w, "\npayments     %.1f a second on %d channels, %d of %d failed, %d retries; generator lag p99 %v\n",
+		r.PaymentsPerS, r.Channels, r.Outcomes.Failed, r.Outcomes.Payments, r.Retries, r.P99Lag)
 	for _, class := range audit.Classes {
 		if n := r.ClassPayments[class]; n > 0 {
 			fmt.Fprintf(w, "  %-10s %d, p50 %v, p99 %v\n", class, n, r.P50[class], r.P99[class])
 		}
 	}
+	fmt.Fprintf(w, "  added      p50 %v, p99 %v beyond two round trips with each peer\n", r.P50Added, r.P99Added)
 	if r.Refusals[op.Busy] > 0 {
 		fmt.Fprintf(w, "  admitted   p99 %v; %.1f a second in the leanest 5 s\n", r.P99Admitted, r.LeastPerS)
 	}
@@ -27,6 +28,9 @@ func summarise(w io.Writer, r *audit.Result) {
 	}
 	fmt.Fprintf(w, "  in all     %s\n", describe(r.Outcomes))
 	listSlowPeriods(w, r.SlowPeriods)
+	if r.PeersStalled {
+		fmt.Fprintln(w, "  the peers' workers stalled through most of that, so the delay may be the lab's; the verdict counts it all the same")
+	}
 	if s := r.Surge; s.Payments > 0 {
 		fmt.Fprintf(w, "surge        from %.0f to %.0f s: %.0f a second offered, goodput %.0f, and %.0f in the leanest 5 s; admitted p99 %v\n",
 			s.Start, s.End, s.Offered, s.Goodput, s.Least, s.P99Admitted)
@@ -111,5 +115,7 @@ func listSlowPeriods(w io.Writer, all []audit.SlowPeriod) {
 			fmt.Fprintf(w, "    machine  %.1f cores, its host %.1f and %.1f stolen; gate %v, flush %v, round trip %v; in all, loads %v, long steps %v, stalls %v\n",
 				m.Cores, m.Busy, m.Stolen, m.Gate, m.Flush, m.RoundTrip, m.Loads, m.LongSteps, m.Stalls)
 		}
+		fmt.Fprintf(w, "    peers    their host %.1f cores and %.1f stolen; gate %v; in all, long steps %v, stalls %v\n",
+			p.Peers.Busy, p.Peers.Stolen, p.Peers.Gate, p.Peers.LongSteps, p.Peers.Stalls)
 	}
 }

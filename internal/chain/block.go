@@ -10,6 +10,7 @@ import (
 
 	"github.com/btcsuite/btcd/chainhash/v2"
 	"github.com/btcsuite/btcd/wire/v2"
+	"harborlane.example/spliced/internal/base/ln"
 )
 
 // Cursor names a block.
@@ -47,12 +48,16 @@ type Block struct {
 	// Stamp is the time in its header.
 	Stamp time.Time
 	Txs   []*Tx
+	// Price is the PriceOf a block near the tip, or zero. A light phone has none.
+	Price ln.FeeRate
 	// Filter is set if Txs has only the transactions that match it.
 	Filter *Filter
 	// Replay says that the reader has had this block, but without one of these. It must undo it and all later ones, as for a reorg.
 	Replay bool
 	// Provisional says that an independent server has yet to search up to this block, so a Replay may follow.
 	Provisional bool
+	// NextEmpty, if set, returns the following block, in which nothing matches Filter. It spares the reader a Query.
+	NextEmpty func() *Block
 
 	// seal is what encodeSeal gave, for a block that may become a Client's tip.
 	seal []byte

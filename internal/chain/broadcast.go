@@ -19,6 +19,9 @@ const (
 	sendsAtOnce = 16
 	// anyFeeRate lifts bitcoind's cap of 10,000 sat/vB, which the small child of a large parent can pass.
 	anyFeeRate = 0
+	// relayPatience is how long an accepted transaction may take to enter the server's own mempool. With -privatebroadcast,
+	// Bitcoin Core has it only once the network has brought it back.
+	relayPatience = 2 * time.Minute
 )
 
 // ErrBacklog says that too many broadcasts are waiting for the server.
@@ -160,12 +163,14 @@ func (c *Client) retryAside(ctx context.Context) {
 	}
 }
 
-// conclude reports a verdict to those who wait for it. A child that is refused while its parent is aside joins that instead.
+// conclude reports a verdict to those who wait for it. A child that is refused while its parent is aside, or on its
+// way to the mempool, is set aside instead.
 func (c *Client) conclude(ctx context.Context, out *outgoing, verdict error) (reported bool) {
+	c.accepted.note(out.id, verdict)
 	switch {
 	case verdict == nil || AlreadyKnown(verdict):
 		verdict = nil
-	case slices.ContainsFunc(c.aside, out.childOf):
+	case slices.ContainsFunc(c.aside, out.childOf) || HasCode(verdict, CodeVerify) && c.awaitsParent(ctx, out):
 		c.aside = append(c.aside, out)
 		return false
 	default:
@@ -178,6 +183,48 @@ func (c *Client) conclude(ctx context.Context, out *outgoing, verdict error) (re
 		done(verdict)
 	}
 	return true
+}
+
+// acceptedTxs has when the server first accepted each of its latest transactions.
+type acceptedTxs map[chainhash.Hash]time.Time
+
+// note takes the server's latest verdict. A transaction that it now refuses, as after an eviction, is not on its way.
+func (a *acceptedTxs) note(id chainhash.Hash, verdict error) {
+	if verdict != nil {
+		delete(*a, id)
+		return
+	}
+	if *a == nil || len(*a) >= maxOutbox {
+		*a = acceptedTxs{}
+	}
+	if !a.lately(id) {
+		(*a)[id] = time.Now()
+	}
+}
+
+func (a *acceptedTxs) lately(id chainhash.Hash) bool { return time.Since((*a)[id]) < relayPatience }
+
+// awaitsParent reports whether the server has just accepted a parent of a transaction, and has not shown it since.
+// A parent that has arrived is forgotten, and the child gets one more try, since it may have been sent a moment too soon.
+func (c *Client) awaitsParent(ctx context.Context, child *outgoing) (awaits bool) {
+	for _, spent := range child.spends {
+		if !c.accepted.lately(spent.Hash) {
+			continue
+		}
+		awaits = true
+		if c.hasParent(ctx, spent) {
+			delete(c.accepted, spent.Hash)
+		}
+	}
+	return awaits
+}
+
+// hasParent reports whether the server has the transaction of an output, in its mempool or in a block.
+// A rival in the mempool may spend that output, so gettxout is asked about the blocks alone.
+func (c *Client) hasParent(ctx context.Context, spent wire.OutPoint) bool {
+	var mined *struct{}
+	return c.rpc.Call(ctx, nil, "getrawtransaction", spent.Hash, 1) == nil ||
+		c.rpc.Call(ctx, &mined, "gettxout", spent.Hash, spent.Index, false) == nil && mined != nil
 }
 
 // AlreadyKnown reads the text, because neither server has a code for "in the mempool".

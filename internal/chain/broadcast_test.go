@@ -1,20 +1,25 @@
 package chain_test
 
 import (
+	"bytes"
+	"encoding/hex"
 	"encoding/json"
 	"errors"
+	"io"
 	"net/http"
 	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
 	"testing"
 
 	"github.com/btcsuite/btcd/chainhash/v2"
 	"github.com/btcsuite/btcd/wire/v2"
 	"github.com/stretchr/testify/require"
 
+	"harborlane.example/spliced/internal/base/ln"
 	"harborlane.example/spliced/internal/chain"
 	"harborlane.example/spliced/internal/chain/chaintest"
 	"harborlane.example/spliced/internal/lab/simchain"
-	"harborlane.example/spliced/internal/ln"
 )
 
 // crowded puts two rules of bitcoind's before a chain: a full mempool's minimum, which one transaction
@@ -112,5 +117,66 @@ func TestAPackageHasEveryParentThatTheServerNeeds(t *testing.T) {
 		}
 		require.NoError(t, broadcast(t, c, chaintest.Spend(inputs, 4*worth-50_000)))
 		require.Len(t, r.Mempool(), 4)
+	}
+}
+
+// With -privatebroadcast, Bitcoin Core accepts a transaction before it has it in its own mempool.
+func TestAChildFollowsAParentThatIsBroadcastPrivately(t *testing.T) {
+	r := newRig(t, 1)
+	parent := chaintest.Spend(r.coins, worth-5000)
+	child := chaintest.Spend(chaintest.Out(parent, 0), worth-50_000)
+	target, err := url.Parse(r.url)
+	require.NoError(t, err)
+	refused := make(chan struct{}, 1)
+	s := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, req *http.Request) {
+		body, _ := io.ReadAll(req.Body)
+		sends := func(tx *wire.MsgTx) bool { return bytes.Contains(body, hex.AppendEncode(nil, chain.EncodeTx(tx))) }
+		if sends(parent) {
+			_, _ = io.WriteString(w, `[{"id":0,"result":null}]`)
+			return
+		}
+		req.Body = io.NopCloser(bytes.NewReader(body))
+		httputil.NewSingleHostReverseProxy(target).ServeHTTP(w, req)
+		if sends(child) && len(refused) == 0 {
+			refused <- struct{}{}
+		}
+	}))
+	t.Cleanup(s.Close)
+	c := dial(t, chain.Config{URL: s.URL})
+	require.NoError(t, broadcast(t, c, parent))
+	verdict := make(chan error, 1)
+	c.Broadcast(child, func(err error) { verdict <- err })
+	<-refused
+	require.NoError(t, r.Submit(parent))
+	require.NoError(t, <-verdict)
+	require.Len(t, r.Mempool(), 2)
+}
+
+func TestAChildCarriesBackAParentThatWasJustEvicted(t *testing.T) {
+	r := newRig(t, 1)
+	parent := chaintest.Spend(r.coins, worth-200)
+	c := dial(t, chain.Config{URL: r.url})
+	require.NoError(t, broadcast(t, c, parent))
+	r.SetMempoolMinFee(ln.SatPerVByte(20))
+	require.Empty(t, r.Mempool())
+	require.True(t, chain.BelowFloor(broadcast(t, c, parent)))
+
+	require.NoError(t, broadcast(t, c, chaintest.Spend(chaintest.Out(parent, 0), worth-50_000)))
+	require.Len(t, r.Mempool(), 2)
+}
+
+// A child of the peer's commitment is refused until that appears, while a rival child spends its coin.
+func TestAChildDoesNotWaitForAParentWhoseOutputARivalSpends(t *testing.T) {
+	for blocks := range 2 {
+		r := newRig(t, 1)
+		c, parent := dial(t, chain.Config{URL: r.url}), chaintest.Spend(r.coins, worth-5000)
+		require.NoError(t, broadcast(t, c, parent))
+		for range blocks {
+			r.mine(1)
+		}
+		coin := chaintest.Out(parent, 0)
+		require.NoError(t, broadcast(t, c, chaintest.Spend(coin, worth-10_000)))
+		orphan := chaintest.Spend(append(coin, wire.OutPoint{Hash: chainhash.Hash{1}}), worth-50_000)
+		require.ErrorContains(t, broadcast(t, c, orphan), "missing")
 	}
 }

@@ -13,8 +13,8 @@ import (
 	"github.com/btcsuite/btcd/chainhash/v2"
 	"github.com/btcsuite/btcd/wire/v2"
 
+	"harborlane.example/spliced/internal/base/ln"
 	"harborlane.example/spliced/internal/chain/consensus"
-	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/sys/bell"
 )
 
@@ -100,8 +100,9 @@ type Client struct {
 	refusing bool
 	greeted  bool
 	// Only the broadcasting goroutine uses these.
-	cheap cheapTxs
-	aside []*outgoing
+	cheap    cheapTxs
+	aside    []*outgoing
+	accepted acceptedTxs
 	// peeksFail is since when looks into the mempool have failed. Only their goroutine uses it, and pool.
 	peeksFail time.Time
 	pool      poolInputs
@@ -297,7 +298,7 @@ func (c *Client) beat(ctx context.Context) {
 	ticker := time.NewTicker(c.lookout.Period)
 	defer ticker.Stop()
 	var awake time.Time
-	for logged := Blindness(""); ; {
+	for logged := UnsyncedCause(""); ; {
 		select {
 		case <-ctx.Done():
 			return
@@ -315,12 +316,12 @@ func (c *Client) beat(ctx context.Context) {
 		switch {
 		case sight.Waking:
 			c.asked.Ring()
-		case sight.Blind == logged:
-		case sight.Blind == "":
+		case sight.ChainUnsynced == logged:
+		case sight.ChainUnsynced == "":
 			logged = ""
 			c.log.Info("the chain can be seen again")
 		default:
-			logged = sight.Blind
+			logged = sight.ChainUnsynced
 			c.log.Warn("cannot see the chain; taking no new payment", "reason", sight.Reason)
 		}
 	}

@@ -92,7 +92,8 @@ func (c *Client) keep(height int32, msg *wire.MsgBlock) *Block {
 		b.seal = encodeSeal(c.network, msg)
 	}
 	if height > c.tip.Height-pricedBlocks {
-		c.prices.note(height, msg, blockchain.CalcBlockSubsidy(height, c.network.Params))
+		b.Price = PriceOf(msg, blockchain.CalcBlockSubsidy(height, c.network.Params))
+		c.prices.note(b)
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()

@@ -50,7 +50,7 @@ func (c *Client) unsent() bool {
 
 // drainOutbox does not wait for a server that is known to be away.
 func (c *Client) drainOutbox() {
-	for began := time.Now(); c.unsent() && time.Since(began) < DrainPatience && c.lookout.Sight(time.Now()).Blind != Silent; {
+	for began := time.Now(); c.unsent() && time.Since(began) < DrainPatience && c.lookout.Sight(time.Now()).ChainUnsynced != Silent; {
 		time.Sleep(10 * time.Millisecond)
 	}
 }

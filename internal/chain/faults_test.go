@@ -12,9 +12,9 @@ import (
 	"github.com/btcsuite/btcd/wire/v2"
 	"github.com/stretchr/testify/require"
 
+	"harborlane.example/spliced/internal/base/ln"
 	"harborlane.example/spliced/internal/chain"
 	"harborlane.example/spliced/internal/chain/chaintest"
-	"harborlane.example/spliced/internal/ln"
 )
 
 func TestAServerThatComesBackOnAnotherNetworkIsNotFollowed(t *testing.T) {
@@ -164,8 +164,8 @@ func TestAnAnswerThatIsArrivingIsNoSilence(t *testing.T) {
 	w := newWatch(&chain.Lookout{})
 	w.Asked(w.now)
 	w.Heard(w.now.Add(9 * time.Second))
-	require.Empty(t, w.Sight(w.now.Add(18*time.Second)).Blind)
-	require.Equal(t, chain.Silent, w.Sight(w.now.Add(19*time.Second)).Blind)
+	require.Empty(t, w.Sight(w.now.Add(18*time.Second)).ChainUnsynced)
+	require.Equal(t, chain.Silent, w.Sight(w.now.Add(19*time.Second)).ChainUnsynced)
 }
 
 func TestAWakeDropsTheCallThatHangs(t *testing.T) {
@@ -187,7 +187,7 @@ func TestAWakeDropsTheCallThatHangs(t *testing.T) {
 		case <-dropped:
 			return
 		case <-time.After(time.Millisecond):
-			require.NotEqual(t, chain.Silent, c.Lookout().Sight(time.Now()).Blind)
+			require.NotEqual(t, chain.Silent, c.Lookout().Sight(time.Now()).ChainUnsynced)
 		}
 	}
 }
@@ -213,7 +213,7 @@ func TestAServerThatIsSlowToGreetIsWaitedFor(t *testing.T) {
 	began := time.Now()
 	c := dial(t, chain.Config{URL: f.URL, Offline: &chain.Offline{Genesis: r.Block(0).Hash, After: 10 * time.Millisecond}})
 	sight := c.Lookout().Sight(began)
-	require.Empty(t, sight.Blind)
+	require.Empty(t, sight.ChainUnsynced)
 	require.True(t, sight.Waking)
 }
 

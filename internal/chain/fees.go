@@ -9,7 +9,7 @@ import (
 	"strings"
 	"time"
 
-	"harborlane.example/spliced/internal/ln"
+	"harborlane.example/spliced/internal/base/ln"
 )
 
 const (

@@ -197,7 +197,7 @@ func TestAServerWhoseChainIsRefusedDoesNotCountAsAhead(t *testing.T) {
 		dial(t, chain.Config{Network: network, URL: good.url, Fallbacks: []chain.Server{{URL: bad.url}}}),
 		dial(t, chain.Config{Network: network, URL: bad.url, Fallbacks: []chain.Server{{URL: good.url}}}),
 	}
-	behind := func(c *chain.Client) bool { return c.Lookout().Sight(time.Now()).Blind == chain.Behind }
+	behind := func(c *chain.Client) bool { return c.Lookout().Sight(time.Now()).ChainUnsynced == chain.Behind }
 	require.Never(t, func() bool { return slices.ContainsFunc(clients, behind) }, 6*time.Second, 50*time.Millisecond)
 
 	mended := mineTo(simchain.NewOn(network, lastWeek), 20)

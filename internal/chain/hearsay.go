@@ -6,8 +6,8 @@ import (
 	"slices"
 	"time"
 
+	"harborlane.example/spliced/internal/base/ln"
 	"harborlane.example/spliced/internal/chain/consensus"
-	"harborlane.example/spliced/internal/ln"
 )
 
 // This file has what a Lookout learns from peers. Where headers are costly or blocks are signed, one peer can prove that we are behind. A node

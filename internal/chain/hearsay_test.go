@@ -10,12 +10,12 @@ import (
 	"github.com/btcsuite/btcd/wire/v2"
 	"github.com/stretchr/testify/require"
 
-	"harborlane.example/spliced/internal/bolt3"
+	"harborlane.example/spliced/internal/base/ln"
+	"harborlane.example/spliced/internal/bolt/bolt3"
 	"harborlane.example/spliced/internal/chain"
 	"harborlane.example/spliced/internal/chain/chaintest"
 	"harborlane.example/spliced/internal/chain/consensus"
 	"harborlane.example/spliced/internal/lab/simchain"
-	"harborlane.example/spliced/internal/ln"
 )
 
 func TestOnMainnetACrowdMustShowItsHeaders(t *testing.T) {
@@ -95,7 +95,7 @@ func TestOnSignetACrowdMustShowASignedBlock(t *testing.T) {
 		require.Empty(t, afterCrowdShows(hub, seal).Reason, name)
 	}
 	sight := afterCrowdShows(hub, ahead)
-	require.Equal(t, chain.Behind, sight.Blind)
+	require.Equal(t, chain.Behind, sight.ChainUnsynced)
 	require.Contains(t, sight.Reason, "a peer's signed block")
 	hub.Answered(time.Now(), chain.Report{Height: height + 1})
 	require.Empty(t, hub.Sight(time.Now()).Reason)

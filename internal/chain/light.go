@@ -100,14 +100,25 @@ type Filter struct {
 	Parents map[chainhash.Hash]bool
 	// Marks has scripts that the spend of one of Outputs probably pays. They match nothing, and only help a source to find it.
 	Marks map[wire.OutPoint][][]byte
+	// Rumours has the mined spends of outputs, as a third party gives them. They too only help a source to find a spend, and may be false.
+	Rumours map[wire.OutPoint]Receipt
 }
 
 // NewFilter returns one that matches nothing.
 func NewFilter() *Filter {
 	return &Filter{
 		map[string]bool{}, map[wire.OutPoint]*wire.TxOut{}, map[wire.OutPoint]bool{}, map[wire.OutPoint]bool{},
-		map[chainhash.Hash]bool{}, map[wire.OutPoint][][]byte{},
+		map[chainhash.Hash]bool{}, map[wire.OutPoint][][]byte{}, map[wire.OutPoint]Receipt{},
 	}
+}
+
+func (f *Filter) hasRumours(other *Filter) bool {
+	for at, spend := range other.Rumours {
+		if f.Rumours[at] != spend {
+			return false
+		}
+	}
+	return true
 }
 
 // AddScript asks for the payments to a script.
@@ -143,13 +154,13 @@ func (f *Filter) ResolveParent(id chainhash.Hash, tx *wire.MsgTx) {
 
 // Clone returns a Filter that may be added to.
 func (f *Filter) Clone() *Filter {
-	return &Filter{maps.Clone(f.Scripts), maps.Clone(f.Outputs), maps.Clone(f.Foreign), maps.Clone(f.Witnessed), maps.Clone(f.Parents), maps.Clone(f.Marks)}
+	return &Filter{maps.Clone(f.Scripts), maps.Clone(f.Outputs), maps.Clone(f.Foreign), maps.Clone(f.Witnessed), maps.Clone(f.Parents), maps.Clone(f.Marks), maps.Clone(f.Rumours)}
 }
 
 // Covers reports whether f matches all that the other does.
 func (f *Filter) Covers(other *Filter) bool {
 	return f == other || hasKeys(f.Scripts, other.Scripts) && hasKeys(f.Outputs, other.Outputs) &&
-		hasKeys(f.Foreign, other.Foreign) && hasKeys(f.Witnessed, other.Witnessed) && hasKeys(f.Parents, other.Parents)
+		hasKeys(f.Foreign, other.Foreign) && hasKeys(f.Witnessed, other.Witnessed) && hasKeys(f.Parents, other.Parents) && f.hasRumours(other)
 }
 
 func hasKeys[K comparable, V any](all, some map[K]V) bool {
@@ -180,6 +191,19 @@ func (f *Filter) Select(txs []*Tx) (matches []*Tx) {
 		}
 	}
 	return matches
+}
+
+// ChainEmpty gives a filtered block its NextEmpty, and so on up to the height last. header must not change its answers.
+func (b *Block) ChainEmpty(last int32, header func(height int32) *wire.BlockHeader) {
+	if b.Height >= last {
+		return
+	}
+	b.NextEmpty = func() *Block {
+		next := NewFilteredBlock(b.Height+1, header(b.Height+1), b.Filter, nil)
+		next.Provisional = b.Provisional
+		next.ChainEmpty(last, header)
+		return next
+	}
 }
 
 // NewFilteredBlock returns a block that has only the transactions which match a filter.

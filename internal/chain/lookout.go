@@ -6,7 +6,7 @@ import (
 	"sync"
 	"time"
 
-	"harborlane.example/spliced/internal/ln"
+	"harborlane.example/spliced/internal/base/ln"
 )
 
 // journal/seeing-the-chain.md has the reasons for these.
@@ -245,10 +245,10 @@ func (l *Lookout) Sight(now time.Time) Sight {
 	defer l.mu.Unlock()
 	l.checkBeat(now)
 	s := Sight{Awake: l.awake, Missed: l.missed, Guessing: l.Guessing(), Dearest: ln.FeeRate(l.market.dearest.Load())}
-	s.Blind, s.Reason = l.judge(now)
+	s.ChainUnsynced, s.Reason = l.judge(now)
 	s.Omission, s.Caveats = l.report.Omission, l.caveats
 	s.Unpriced = l.Floating && (l.priced.IsZero() || now.Sub(l.priced) >= rateLife || l.report.Height-maxLag > l.pricedAt)
-	s.Waking = l.waking && s.Blind != Silent
+	s.Waking = l.waking && s.ChainUnsynced != Silent
 	if l.report.Headers-maxLag > l.report.Height && now.Sub(l.moved) < syncStall {
 		s.Coming = l.report.Headers
 	}
@@ -272,7 +272,7 @@ func (l *Lookout) Doubt(now time.Time) string {
 	return cmp.Or(reason, soon)
 }
 
-func (l *Lookout) judge(now time.Time) (Blindness, string) {
+func (l *Lookout) judge(now time.Time) (UnsyncedCause, string) {
 	r, waited := l.report, now.Sub(l.open)
 	switch age := now.Sub(r.Stamp) - r.ClockAhead; {
 	case l.failure != nil && waited >= failingFor:

@@ -8,8 +8,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"harborlane.example/spliced/internal/base/ln"
 	"harborlane.example/spliced/internal/chain"
-	"harborlane.example/spliced/internal/ln"
 )
 
 // watch is a Lookout with a clock and a server.
@@ -36,18 +36,18 @@ func (w *watch) mine(blocks int32, after time.Duration) {
 	w.poll(after)
 }
 
-func (w *watch) blind() chain.Blindness { return w.Sight(w.now).Blind }
+func (w *watch) blind() chain.UnsyncedCause { return w.Sight(w.now).ChainUnsynced }
 
 func TestAServerIsSilentOnlyAfterAWhile(t *testing.T) {
 	w := newWatch(&chain.Lookout{})
 	w.Asked(w.now)
-	require.Empty(t, w.Sight(w.now.Add(9*time.Second)).Blind)
-	require.Equal(t, chain.Silent, w.Sight(w.now.Add(10*time.Second)).Blind)
+	require.Empty(t, w.Sight(w.now.Add(9*time.Second)).ChainUnsynced)
+	require.Equal(t, chain.Silent, w.Sight(w.now.Add(10*time.Second)).ChainUnsynced)
 	w.Failed(errors.New("refused"))
 	require.Empty(t, w.Doubt(w.now))
 	require.Contains(t, w.Doubt(w.now.Add(time.Second)), "refused")
-	require.Empty(t, w.Sight(w.now.Add(3*time.Second)).Blind)
-	require.Equal(t, chain.Silent, w.Sight(w.now.Add(4*time.Second)).Blind)
+	require.Empty(t, w.Sight(w.now.Add(3*time.Second)).ChainUnsynced)
+	require.Equal(t, chain.Silent, w.Sight(w.now.Add(4*time.Second)).ChainUnsynced)
 	w.mine(7, time.Minute)
 	require.Equal(t, chain.Sight{Missed: 107}, w.Sight(w.now))
 }
@@ -128,7 +128,7 @@ func TestAServerMayTrailAWitnessButNotStop(t *testing.T) {
 
 func TestPeersAreBelievedOnlyTogetherAndNotForLong(t *testing.T) {
 	w := newWatch(&chain.Lookout{Quorum: 2})
-	say := func(peer byte, height int32) chain.Blindness {
+	say := func(peer byte, height int32) chain.UnsyncedCause {
 		w.Hearsay(w.now, ln.NodeID{peer}, height)
 		w.poll(4 * time.Second)
 		return w.blind()

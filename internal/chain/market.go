@@ -7,7 +7,7 @@ import (
 
 	"github.com/btcsuite/btcd/wire/v2"
 
-	"harborlane.example/spliced/internal/ln"
+	"harborlane.example/spliced/internal/base/ln"
 )
 
 // A machine whose servers have no estimate of fees takes the other machines'. Failing that it guesses, from the last
@@ -66,14 +66,18 @@ type prices [pricedBlocks]struct {
 	rate ln.FeeRate
 }
 
-func (p *prices) note(height int32, b *wire.MsgBlock, subsidy int64) {
-	price := &p[height%pricedBlocks]
-	price.height, price.rate = height, 0
+func (p *prices) note(b *Block) {
+	price := &p[b.Height%pricedBlocks]
+	price.height, price.rate = b.Height, b.Price
+}
+
+// PriceOf returns the MeanRate of a block, or zero if it had room for more.
+func PriceOf(b *wire.MsgBlock, subsidy int64) ln.FeeRate {
 	weight := int64(3*b.SerializeSizeStripped() + b.SerializeSize())
 	if weight < fullBlock {
-		return
+		return 0
 	}
-	price.rate = MeanRate(b.Transactions[0], subsidy, weight)
+	return MeanRate(b.Transactions[0], subsidy, weight)
 }
 
 // MeanRate is that of the transactions in a block of some weight, by what its coinbase has collected.

@@ -8,9 +8,9 @@ import (
 	"github.com/btcsuite/btcd/wire/v2"
 	"github.com/stretchr/testify/require"
 
+	"harborlane.example/spliced/internal/base/ln"
 	"harborlane.example/spliced/internal/chain"
 	"harborlane.example/spliced/internal/chain/chaintest"
-	"harborlane.example/spliced/internal/ln"
 )
 
 func pays(t *testing.T, c *chain.Client, satPerVByte float64) {
@@ -125,7 +125,7 @@ func TestABtcdThatIsCatchingUpIsSyncing(t *testing.T) {
 	r.mine(10)
 	f.Set(chaintest.Fault{StuckAt: old, PeersAt: r.Tip().Height})
 	c := dial(t, chain.Config{URL: f.URL})
-	require.Equal(t, chain.Syncing, c.Lookout().Sight(time.Now()).Blind, "from the start")
+	require.Equal(t, chain.Syncing, c.Lookout().Sight(time.Now()).ChainUnsynced, "from the start")
 	f.Set(chaintest.Fault{PeersAt: r.Tip().Height})
 	sees(t, c, "")
 }
@@ -148,7 +148,7 @@ func TestAPhoneWithAFastClockSeesFromItsStart(t *testing.T) {
 	for _, c := range []struct {
 		phone   bool
 		stopped time.Duration
-		want    chain.Blindness
+		want    chain.UnsyncedCause
 	}{{true, 0, ""}, {true, 20 * time.Minute, chain.Stale}, {false, 0, chain.Stale}} {
 		r := newRig(t, 1)
 		for i := range 40 {
@@ -157,7 +157,7 @@ func TestAPhoneWithAFastClockSeesFromItsStart(t *testing.T) {
 		f := chaintest.NewFaulty(t, r.url)
 		f.Set(chaintest.Fault{Behind: time.Hour})
 		client := dial(t, chain.Config{URL: f.URL, Paced: true, ServersClock: c.phone})
-		require.Equal(t, c.want, client.Lookout().Sight(time.Now()).Blind, "%+v", c)
+		require.Equal(t, c.want, client.Lookout().Sight(time.Now()).ChainUnsynced, "%+v", c)
 	}
 }
 

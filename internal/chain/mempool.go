@@ -39,7 +39,7 @@ func (c *Client) servePeeks(ctx context.Context) error {
 	}
 	c.mu.Unlock()
 	// A server that is syncing has nothing in its mempool, and one that has only just been reached may be syncing.
-	if sight := c.lookout.Sight(time.Now()); len(peeks) == 0 || sight.Waking || sight.Blind == Silent || sight.Blind == Syncing {
+	if sight := c.lookout.Sight(time.Now()); len(peeks) == 0 || sight.Waking || sight.ChainUnsynced == Silent || sight.ChainUnsynced == Syncing {
 		return nil
 	}
 	spenders, err := c.readSpenders(ctx, outpoints)
@@ -69,7 +69,7 @@ func (c *Client) servePeeks(ctx context.Context) error {
 // cannotSay reports whether asking again would not help: the server lacks both ways to look, or has long failed them while it answers others.
 func (c *Client) cannotSay(err error) bool {
 	now := time.Now()
-	if sight := c.lookout.Sight(now); c.peeksFail.IsZero() || sight.Blind == Silent || sight.Waking {
+	if sight := c.lookout.Sight(now); c.peeksFail.IsZero() || sight.ChainUnsynced == Silent || sight.Waking {
 		c.peeksFail = now
 	}
 	return HasCode(err, CodeNoMethod) || now.Sub(c.peeksFail) > peekPatience

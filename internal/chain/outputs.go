@@ -10,7 +10,7 @@ import (
 	"github.com/btcsuite/btcd/chainhash/v2"
 	"github.com/btcsuite/btcd/wire/v2"
 
-	"harborlane.example/spliced/internal/ln"
+	"harborlane.example/spliced/internal/base/ln"
 )
 
 const (
@@ -123,7 +123,7 @@ func askOutputs(outpoints []wire.OutPoint, send func(...*call) error) ([]Output,
 		if err != nil || amount < 0 || ln.Sat(amount) > ln.MaxMoney {
 			return nil, fmt.Errorf("gettxout: %v has the impossible value %v", outpoints[i], a.Value)
 		}
-		outputs[i] = Output{true, ln.Sat(amount), a.ScriptPubKey.Hex, a.Confirmations, a.Coinbase}
+		outputs[i] = Output{Unspent: true, Amount: ln.Sat(amount), Script: a.ScriptPubKey.Hex, Confirmations: a.Confirmations, Coinbase: a.Coinbase}
 	}
 	return outputs, nil
 }

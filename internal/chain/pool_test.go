@@ -85,8 +85,8 @@ func TestANodeIsBlindWhileItDownloadsAMempoolForItsFirstLook(t *testing.T) {
 	c := dial(t, chain.Config{URL: f.URL})
 	done, found := callback[[]*wire.MsgTx](1)
 	c.Mempool(r.coins[:2], done)
-	require.Eventually(t, func() bool { return c.Lookout().Sight(time.Now()).Blind == chain.Unsearched }, patience, time.Millisecond)
+	require.Eventually(t, func() bool { return c.Lookout().Sight(time.Now()).ChainUnsynced == chain.Unsearched }, patience, time.Millisecond)
 	close(release)
 	require.Len(t, await(t, found), 1)
-	require.NotEqual(t, chain.Unsearched, c.Lookout().Sight(time.Now()).Blind)
+	require.NotEqual(t, chain.Unsearched, c.Lookout().Sight(time.Now()).ChainUnsynced)
 }

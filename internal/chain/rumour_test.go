@@ -6,8 +6,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"harborlane.example/spliced/internal/base/ln"
 	"harborlane.example/spliced/internal/chain"
-	"harborlane.example/spliced/internal/ln"
 )
 
 func TestACrowdCannotBlindAServerThatKeepsThePace(t *testing.T) {

@@ -19,9 +19,9 @@ func (r *rig) mine(n int) {
 	}
 }
 
-func sees(t *testing.T, c *chain.Client, want chain.Blindness) (s chain.Sight) {
+func sees(t *testing.T, c *chain.Client, want chain.UnsyncedCause) (s chain.Sight) {
 	t.Helper()
-	require.Eventually(t, func() bool { s = c.Lookout().Sight(time.Now()); return s.Blind == want }, patience, time.Millisecond)
+	require.Eventually(t, func() bool { s = c.Lookout().Sight(time.Now()); return s.ChainUnsynced == want }, patience, time.Millisecond)
 	return s
 }
 
@@ -50,7 +50,7 @@ func TestAWarmUpMayComeAsAnHTTPError(t *testing.T) {
 func TestTheClientNoticesWhatIsWrongWithItsServer(t *testing.T) {
 	for name, test := range map[string]struct {
 		fault        chaintest.Fault
-		want         chain.Blindness
+		want         chain.UnsyncedCause
 		wantInReason string
 	}{
 		"down":                    {chaintest.Fault{Down: true}, chain.Silent, "fails"},
@@ -147,13 +147,13 @@ func TestDialNeedsOnlyOneServer(t *testing.T) {
 
 // All that a stalled server says is true of some moment, also to a node that has only just started.
 func TestAChainThatKeptAPaceMayNotStop(t *testing.T) {
-	for stopped, want := range map[time.Duration]chain.Blindness{0: "", 2 * time.Minute: chain.Stale, 48 * time.Hour: chain.Stale} {
+	for stopped, want := range map[time.Duration]chain.UnsyncedCause{0: "", 2 * time.Minute: chain.Stale, 48 * time.Hour: chain.Stale} {
 		r := newRig(t, 1)
 		for i := range 40 {
 			r.Mine(time.Now().Add(time.Duration(i-39)*3*time.Second - stopped))
 		}
 		c := dial(t, chain.Config{URL: r.url, Paced: true})
-		require.Equal(t, want, c.Lookout().Sight(time.Now()).Blind, stopped)
+		require.Equal(t, want, c.Lookout().Sight(time.Now()).ChainUnsynced, stopped)
 		r.Mine(time.Now())
 		sees(t, c, "")
 	}

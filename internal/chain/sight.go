@@ -3,31 +3,31 @@ package chain
 import (
 	"time"
 
+	"harborlane.example/spliced/internal/base/ln"
 	"harborlane.example/spliced/internal/chain/consensus"
-	"harborlane.example/spliced/internal/ln"
 )
 
-// Blindness names a reason why a Source's tip cannot be taken for the present.
-type Blindness string
+// UnsyncedCause names a reason why a Source's tip cannot be taken for the present.
+type UnsyncedCause string
 
-// The kinds of Blindness. The zero value means that there is none.
+// The kinds of UnsyncedCause. The zero value means that there is none.
 const (
 	// Silent is a server that is down, hangs or refuses its calls.
-	Silent Blindness = "silent"
+	Silent UnsyncedCause = "silent"
 	// Syncing is a server that says itself that it lacks blocks.
-	Syncing Blindness = "syncing"
+	Syncing UnsyncedCause = "syncing"
 	// Starved is a server that does not give the blocks that a group needs, as when it has pruned them.
-	Starved Blindness = "blocks_missing"
+	Starved UnsyncedCause = "blocks_missing"
 	// Behind is a server that lacks blocks which other servers, other machines or most peers have.
-	Behind Blindness = "behind"
+	Behind UnsyncedCause = "behind"
 	// Stale is a server whose newest block is too old, or too new for our clock.
-	Stale Blindness = "stale"
+	Stale UnsyncedCause = "stale"
 	// Unsearched is a server that cannot search its mempool, while the node downloads all of that after a start.
-	Unsearched Blindness = "mempool"
+	Unsearched UnsyncedCause = "mempool"
 )
 
-// Blindnesses lists every kind.
-var Blindnesses = []Blindness{Silent, Syncing, Starved, Behind, Stale, Unsearched}
+// UnsyncedCauses lists every kind.
+var UnsyncedCauses = []UnsyncedCause{Silent, Syncing, Starved, Behind, Stale, Unsearched}
 
 // Sight says how current a Source's tip is.
 type Sight struct {
@@ -38,9 +38,9 @@ type Sight struct {
 	// Dearest, if set, is what the market may cost by the highest of several estimates.
 	Dearest ln.FeeRate
 	Caveats Caveats
-	// Blind, if set, says that blocks may exist which we do not have, and Reason says so in words.
-	Blind  Blindness
-	Reason string
+	// ChainUnsynced, if set, says that blocks may exist which we do not have, and Reason says so in words.
+	ChainUnsynced UnsyncedCause
+	Reason        string
 	// Omission, if set, says why the blocks may lack transactions of the wallet.
 	Omission string
 	// Waking says that the process has just been started or suspended, and the server is about to be heard again.
@@ -97,4 +97,12 @@ type Report struct {
 // its Tip would be used up by a server that is still syncing.
 func Present(s Source, now time.Time) int32 {
 	return max(s.Lookout().Sight(now).Coming, s.Tip().Height)
+}
+
+// Doubt says why the server's word cannot be taken for the present, or is empty.
+func (s Sight) Doubt() string {
+	if s.ChainUnsynced == "" && s.Waking {
+		return "the node has been started or suspended, and has yet to hear from its chain server"
+	}
+	return s.Reason
 }

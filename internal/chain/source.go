@@ -3,18 +3,23 @@ package chain
 import (
 	"github.com/btcsuite/btcd/wire/v2"
 
-	"harborlane.example/spliced/internal/ln"
+	"harborlane.example/spliced/internal/base/ln"
 )
 
 // Output is what the best chain says of an output. The mempool is ignored. An output that is spent
 // or was never confirmed is the zero value.
 type Output struct {
+	// Unknown says that no server would show what has become of it. Only a LightSource sets it.
+	Unknown       bool
 	Unspent       bool
 	Amount        ln.Sat
 	Script        []byte
 	Confirmations int
 	Coinbase      bool
 }
+
+// Gone reports whether the output is known to be spent, or not to be confirmed.
+func (o Output) Gone() bool { return !o.Unspent && !o.Unknown }
 
 // Source is how state machines reach the chain. Nothing blocks. A callback may run on any
 // goroutine, even before the call returns, and must not block: it should only Post. Next, Outputs

@@ -1,7 +1,7 @@
 # Bugs
 
-One file for each bug: who found it, how it showed, its cause, the fix and its test. Those that are still open are the README's
-[known issues](../../README.md#known-issues).
+One file for each bug: who found it, how it showed, its cause, the fix and its test. Those that are still open are the
+[known issues](../../docs/known-issues.md).
 
 ## The bugs of 0.4.0
 
@@ -219,6 +219,9 @@ Some earlier bugs have some of those names too. Those that are open are in [the 
 | [flakes-13](flakes-13-blocks-outrun-a-shard.md) | a test's blocks outrun the shard that has to close a channel |
 | [flakes-14](flakes-14-repeats-of-a-long-call-fill-its-link.md) | the repeats of a long call fill a slow link |
 | [flakes-15](flakes-15-a-server-is-left-and-taken-up-again.md) | a node changes back to a sound server, and does not poll it |
+| [flakes-16](flakes-16-a-history-ends-under-a-new-key.md) | a history ends between the command line's two calls |
+| [flakes-17](flakes-17-damage-to-a-dead-row.md) | a test damaged a dead copy of its row |
+| [flakes-18](flakes-18-a-command-outruns-a-report.md) | an operator's command outran a machine's report |
 | [foreign-1, foreign-2, foreign-5](foreign-1-a-restored-hub-and-other-implementations.md) | a restored hub did not get what it needed from lnd and Core Lightning |
 | [foreign-3](foreign-3-a-busy-close-with-lnd-hangs.md) | a cooperative close of a busy channel with lnd hung |
 | [foreign-6](foreign-6-spendable-ignored-two-limits.md) | `spendable_msat` promised what a channel with another implementation refused |
@@ -242,6 +245,8 @@ Some earlier bugs have some of those names too. Those that are open are in [the 
 | [gauze-2](gauze-2-a-spikes-rate-stays.md) | a channel that was opened to lnd in a spike keeps that rate, and carries one payment at a time |
 | [gauze-3](gauze-3-a-claim-collects-another-amount.md) | a payee's claim collects an HTLC of another amount |
 | [gauze-4](gauze-4-quick-blocks-make-a-dispute.md) | with quick blocks, a splice that Core Lightning refuses still keeps the channel offline |
+| [reload-1](reload-1-a-phone-quoted-the-old-price.md) | after a reload, a connected phone quotes the old trampoline price |
+| [report-1, report-3, provider-1, provider-3, provider-4, provider-6, network-6](sales-decided-too-early.md) | sales and waits rested on what was true earlier, or on a hub that had not been heard |
 | [glazier-1](glazier-1-two-payers-both-fail-over-room-that-came-since.md) | two payers of a first invoice both fail if the payee has got room since |
 | [glazier-2](glazier-2-a-push-repeated-after-a-restore-from-the-seed.md) | a hub restored from its seed repeats a push that is in an unread block |
 | [glazier-3](glazier-3-two-payers-parts-overfill-an-order.md) | two payers both fail if their parts add up to more than the invoice and the spare room |
@@ -361,7 +366,7 @@ Some earlier bugs have some of those names too. Those that are open are in [the 
 | [links-5](links-5-core-lightnings-reserves.md) | after a splice, Core Lightning holds us to other reserves |
 | [links-6](links-6-a-close-on-a-slow-splice.md) | a force-close on an unmined splice is never mined, and ends the alarm that advised it |
 | [links-7](links-7-a-slow-cooperative-close.md) | forcing a slow cooperative close cannot replace it, and ends its alarm |
-| [links-8](links-8-core-lightning-disowns-a-splice.md) | a splice that Core Lightning disowns stops or closes the channel |
+| [links-8, network-9](links-8-core-lightning-disowns-a-splice.md) | a splice that Core Lightning disowns stops or closes the channel |
 | [links-9](links-9-a-reader-that-goes-away.md) | the program dies of SIGPIPE when the reader of its output or log goes away |
 | [lone-1](lone-1-a-phone-knows-only-a-dead-address.md) | a phone knows only the address of a dead machine |
 | [majority-3](majority-3-a-backlog-keeps-a-slow-leader.md) | a backlog keeps a slow leader in its place |
@@ -392,6 +397,8 @@ Some earlier bugs have some of those names too. Those that are open are in [the 
 | [miller-12](miller-12-no-room-for-the-change.md) | a hub's accepted splice-in fails after a withdrawal that the node allowed |
 | [miller-13](miller-13-a-refund-stops-at-the-budget.md) | an abandoned settlement's refund stops at the budget, and cannot be bumped |
 | [miller-14](miller-14-a-payout-waits-in-silence.md) | a payout waits behind a purchase with no reason |
+| [million-1](million-1-phones-fail-to-connect.md) | phones fail to connect after a machine is killed |
+| [million-2](million-2-bumps-ratchet-over-the-market.md) | a settlement's bumps ratchet over the market |
 | [money-1](money-1-stranger-freezes-a-balance.md) | a stranger freezes a customer's balance with payments that fail |
 | [money-2](money-2-abort-ends-a-bond.md) | a replacement that is aborted and made again has no bond |
 | [money-3](money-3-a-payer-bloats-its-commitment-after-the-forward.md) | a payer bloats its commitment after the forward, and takes the payment back |
@@ -400,12 +407,15 @@ Some earlier bugs have some of those names too. Those that are open are in [the 
 | [money-6](money-6-a-splice-in-lifts-the-limit-on-fees.md) | a splice-in lifts the limit on what a customer can burn |
 | [moves-1](moves-1-an-overridden-target-loses-the-moved-rows.md) | a target that is overridden to before its copy loses the moved rows |
 | [moves-2](moves-2-two-groups-own-a-forgotten-merge.md) | two groups own the slots of a first merge that only its silent target remembers |
+| [network-1](network-1-a-path-key-ends-the-connection.md) | a blinded payment takes a routing peer offline |
+| [network-8](network-8-core-lightning-weighs-the-funding-input.md) | Core Lightning 26.12 refuses our splice-outs |
 | [notary-1](notary-1-a-signed-splice-says-it-waits.md) | a signed splice still said what it had waited for |
 | [notary-2](notary-2-an-early-bump-is-dropped.md) | a bump past the budget succeeded, and was dropped together with a good one |
 | [notary-3](notary-3-a-purchase-waits-in-silence.md) | a purchase of capacity waited behind the hub's own request, with no reason and no end |
 | [notary-4](notary-4-one-key-for-two-swap-ins.md) | one key named two swap-ins |
 | [notary-5](notary-5-a-power-cut-after-a-checkpoint-loses-forwards.md) | a power cut soon after a checkpoint took forwards out of the history |
 | [olddisk-1](olddisk-1-a-given-up-output-leaves-its-payment-pending.md) | a payment of about 580 sat stays pending for ever |
+| [open-restore, vault-trust](open-restore-and-vault-trust.md) | a phone that is lost during a payment, and a vault that is silent or lies |
 | [operator-1](operator-1-add-beside-a-low-disk.md) | with one disk low, `cluster add` makes the hub refuse every payment |
 | [operator-2](operator-2-one-warming-server-stops-the-hub.md) | after a power cut, one chain server that is warming up stops the whole hub |
 | [operator-3](operator-3-a-copy-from-before-the-first-start.md) | a copy from before the first `run` restores as an empty node, with no warning |
@@ -473,6 +483,7 @@ Some earlier bugs have some of those names too. Those that are open are in [the 
 | [probe-4](probe-4-an-upgrade-counts-as-an-override.md) | a plain upgrade of a cluster holds a payment to a sleeping phone for 162 blocks |
 | [probe-5](probe-5-a-final-failure-paid-under-another-key.md) | on a disk that is proved old, a payment that was made under a second key reads `failed` |
 | [probe-6](probe-6-a-returned-payment-stays-unknown.md) | a hub's payment that came back stays `unknown` |
+| [promises-1 to promises-4](promises-1-sound-nodes-run-the-code-for-lost-state.md) | sound nodes run the code for lost state |
 | [pulses-1](pulses-1-a-far-machine-keeps-its-leads.md) | a machine whose links have become slow never gives up its leads |
 | [pulses-2](pulses-2-a-link-that-stalls-is-trusted-again.md) | a link that connects and then stalls is never avoided |
 | [pulses-3](pulses-3-a-stalling-machine-gets-its-leads-back.md) | a machine that keeps stalling gets its leads back each time |
@@ -524,6 +535,8 @@ Some earlier bugs have some of those names too. Those that are open are in [the 
 | [replicas-2, replicas-3](replicas-2-founding-for-ever.md) | a founder without the control group counted as new at every start |
 | [replicas-6, suspects-3, replicas-8](replicas-6-an-old-sideline-outlives-an-override.md) | a machine that an override had passed over still vouched |
 | [replicas-7, 10, 11, fringe-3](replicas-7-a-live-replica-is-dropped.md) | an operator's step stopped a group, never ended, or was refused |
+| [report-2](report-2-a-slow-clock-dates-the-books.md) | a slow clock dates the books |
+| [report-4, report-6, provider-5](report-4-each-call-guesses-a-codes-kind.md) | scanned codes that were misread or refused |
 | [reports-1](reports-1-a-light-phone-with-no-estimate.md) | a light phone was robbed if its server had no fee estimate |
 | [reports-3, roots-6](reports-3-a-fast-clock-spoils-later-updates.md) | a moment with a fast clock does lasting damage |
 | [reports-4](reports-4-hard-links-and-other-faults-of-files.md) | reports-4 and other faults of a node's files |
@@ -558,6 +571,7 @@ Some earlier bugs have some of those names too. Those that are open are in [the 
 | [review-8](review-8-a-dropped-feature-bit.md) | a hub that drops its feature bit gets HTLCs with no prepaid timeout |
 | [review-9](review-9-hindered-is-never-cleared.md) | two brief hindrances fail a request |
 | [rise-9](rise-9-a-phone-closes-early-for-its-own-payments.md) | a phone with a reserve closed its channel early for its own payments |
+| [rollback-1, rollback-2](rollback-1-two-phones-after-a-vaults-rollback.md) | after a vault has lost a restore, the replaced phone acts again, and its successor overwrites that |
 | [roots-3](roots-3-a-halted-copy-closes-younger-channels.md) | an old directory that is started by mistake closes younger channels |
 | [routing-1](routing-1-a-part-of-an-expired-invoice-crashes-its-payee.md) | a part of a payment to an expired invoice crashes its payee at every start |
 | [routing-2 to 7, 10, 11, 13, reports-5, reports-9, suspects-19, suspects-30, foreign-4](routing-2-final-answers-while-a-way-is-left.md) | payments that can be made fail for good |
@@ -574,6 +588,7 @@ Some earlier bugs have some of those names too. Those that are open are in [the 
 | [sawyer-1](sawyer-1-a-coin-that-is-out-never-reaches-a-claim.md) | a coin in one close's cheap transaction never reached another's claim |
 | [scribe-1](scribe-1-a-repeated-splice-is-charged-again.md) | a repeated splice is charged again |
 | [scribe-2 and scribe-3](scribe-2-coins-for-the-reserve-refuse-a-spend.md) | the coins that were to be cut for the reserve had a spend refused |
+| [The scripts](scripts.md) | the scripts of earlier bugs against 0.6.0, and the tests that replace those that stopped |
 | [seams-1](seams-1-cancelled-splice-out-stays.md) | a cancelled splice-out keeps its money if its replacement is over the fee limit |
 | [seams-2](seams-2-lnd-closes-to-dust.md) | lnd's close to a P2SH address never ends if it owns 354 to 539 sat |
 | [seams-3](seams-3-no-balance-to-clear-a-splice.md) | an end with nothing in the channel never clears its withdrawn splice-in |
@@ -582,6 +597,8 @@ Some earlier bugs have some of those names too. Those that are open are in [the 
 | [seams-6](seams-6-link-that-was-slow-once.md) | a link that was slow when it connected has its first standard splice refused |
 | [seams-7](seams-7-withdrawal-stops-the-channel.md) | a phone that wakes after a day withdraws its splice-in, and its channel then carries nothing |
 | [seams-8](seams-8-old-disk-cancels-a-mined-splice.md) | a node on an old disk reports a mined splice as cancelled or failed |
+| [seed-hub-1](seed-hub-1-a-lost-forward-is-not-booked.md) | a hub from its seed does not book a forward that it has lost |
+| [seed-hub-2](seed-hub-2-a-lost-timeout-takes-a-collected-forward.md) | a lost state's timeout takes back a forward that the restored hub has collected |
 | [seed-retry-1](seed-retry-1-a-paid-invoice-read-failed.md) | after a restore from the seed, a paid invoice read `failed` |
 | [seed-retry-2](seed-retry-2-a-clock-step-hid-a-loss.md) | a clock that stepped back hid a close's loss from the export |
 | [seeds-9100082](seeds-9100082-a-prepaid-claim-is-the-payers-price.md) | the simulator held a prepaid claim to the wrong node's estimate |
@@ -595,8 +612,13 @@ Some earlier bugs have some of those names too. Those that are open are in [the 
 | [seeds-240212729](seeds-240212729-the-check-wanted-a-replaced-splice-pending.md) | the outside check wanted a replaced splice to be pending |
 | [servers-2](servers-2-old-electrs-proofs.md) | no Merkle proof from electrs up to 0.11.0 was accepted |
 | [servers-3](servers-3-short-runs-ignore-the-fallback.md) | a phone ignored its fallback for the first 40 s of each run |
+| [network-2, network-3, network-7](unread-scripts.md) | a script that a server had not shown passed for an empty one |
+| [network-4, network-5](refused-broadcasts.md) | a close ran toward a ban by its server, and a child waited a block |
+| [provider-2, unlisted-22](unread-blocks.md) | a balance was complete although blocks that mattered were unread |
+| [report-5, provider-7](ignored-arguments.md) | calls ignored an argument, or blamed the wrong one |
 | [servers-5](servers-5-a-metering-server-bans-the-phone.md) | a restore got a light phone banned by ElectrumX |
 | [servers-7](servers-7-what-a-server-cannot-give.md) | deposits vanished once a server refused an address's history |
+| [seeds-95000005](seeds-95000005-the-check-measured-a-claim-after-signing.md) | the simulator measured a claim after it was signed |
 | [servers-10](servers-10-a-server-changes-a-splices-id.md) | a lying server force-closed a channel that was being spliced |
 | [servers-11](servers-11-a-server-one-block-behind.md) | payments hung if the independent server was a block behind at a start |
 | [servers-12](servers-12-the-whole-mempool-at-each-start.md) | as btcd's limited user, a node hung payments after each start |
@@ -665,6 +687,7 @@ Some earlier bugs have some of those names too. Those that are open are in [the 
 | [stress-5](stress-5-unread-streams.md) | sixteen unread streams hold 1.5 GB |
 | [stress-7](stress-7-long-address.md) | an address of 1 MB is refused only after 6 s |
 | [stress-8](stress-8-many-outputs-stall-a-machine.md) | a block of small outputs stalls a machine for seconds |
+| [superseded-1](superseded-1-waits-that-could-not-succeed.md) | a superseded phone waited out every deadline |
 | [surge-1](surge-1-refusals-lower-goodput.md) | refusing requests lowers an overloaded hub's goodput |
 | [surge-2](surge-2-full-links-between-machines.md) | a follower behind a full link copies its group over it |
 | [survey-1](survey-1-a-clock-jump-ends-the-patience.md) | a jump of the clock ends an overridden group's wait for the others |
@@ -678,6 +701,9 @@ Some earlier bugs have some of those names too. Those that are open are in [the 
 | [suspects-16](suspects-16-a-replacement-frees-a-splices-money.md) | a replacement freed the money of the hub's splice-in |
 | [suspects-17](suspects-17-a-void-offer-keeps-the-wallets-money.md) | a stranger tied up the hub's wallet for nothing |
 | [suspects-21, access-7, suspects-31, fringe-8](suspects-21-a-strangers-text-is-read-as-a-flag.md) | the command line trusts the text that it is given |
+| [scale-1, scale-2, scale-3](scale-1-one-machines-fault-spreads.md) | one machine's flipped bit or panic spread to the hub |
+| [seeds-11](seeds-11-a-phone-with-a-utxo-closes-early.md) | a phone that has a UTXO closes early, as if it had none |
+| [seeds-165](seeds-165-three-seeds-of-one-commit.md) | a bump was never answered, and two checks of the simulator were wrong |
 | [suspects-22, unlisted-32](suspects-22-a-trial-copy-takes-a-machines-link.md) | a trial copy took a machine's link, and a new group could not spare a disk |
 | [suspects-28](suspects-28-a-slow-clock-has-a-record-pruned.md) | a slow clock has a new audit record pruned |
 | [tailer-1](tailer-1-a-restored-hub-takes-back-what-an-old-phone-has-settled.md) | a restored hub collects a forward, and also takes it back from a phone that runs c30e0fd |
@@ -688,7 +714,13 @@ Some earlier bugs have some of those names too. Those that are open are in [the 
 | [tally-3](tally-3-a-cluster-never-finds-a-younger-channel.md) | after an override or a restore, a cluster never sweeps a channel that is younger than its records |
 | [tally-3](tally-3-an-upgraded-phone-distrusts-its-bought-channel.md) | a phone that was upgraded while its bought channel was unconfirmed refused ordinary payments |
 | [tanner-3](tanner-3-holes-in-the-guard-against-repeats.md) | a restored hub pays a retried withdrawal twice if the first is in an unread block |
+| [tcluster](tcluster-keys-and-repairs.md) | keys after a fault, and repairs that wait for each other |
 | [thatcher-1](thatcher-1-a-key-from-before-the-proof-pays-twice.md) | a key that is retried before a restore is proved pays twice |
+| [thub-1](thub-1-a-proof-that-the-hub-had-lost.md) | a payer got a proof that the hub then lost |
+| [thub-2](thub-2-a-full-disk-erases-the-history.md) | a brief full disk erases the history of forwards |
+| [thub-3](thub-3-an-htlc-that-comes-back-still-counts-as-delivered.md) | an HTLC that came back after its preimage still counted as delivered |
+| [timeline-1](timeline-1-a-repayment-was-counted-twice.md) | the history counts a payment twice when a new channel delivers it |
+| [tphone-2 to tphone-4](tphone-2-a-light-phone-that-starts-at-once.md) | what came with a light phone that starts at once |
 | [tiller-1](tiller-1-a-burst-across-the-upgrade.md) | payments that are signed at the upgrade stop a channel for good |
 | [tiller-2](tiller-2-a-restored-hub-loses-a-cancelled-forward.md) | a hub on an old disk loses a forward that its payee cancels |
 | [tolls-1](tolls-1-one-failed-estimate-at-a-wake.md) | one failed estimate at a wake, and a phone pays yesterday's rate again |
@@ -714,6 +746,7 @@ Some earlier bugs have some of those names too. Those that are open are in [the 
 | [unlisted-22](unlisted-22-a-restore-begins-too-late.md) | a restore that begins too late misses older coins |
 | [unlisted-23](unlisted-23-late-payments-in-the-restart-storm.md) | `restart-storm.toml` missed its p99 for payments on splicing channels |
 | [unlisted-24, manual-5](unlisted-24-an-override-revives-a-token.md) | tokens outlast an override, pass their limit by a bump, or see too much |
+| [unlisted-24, manual-5, unlisted-34](unlisted-34-tokens-shared-keys-and-outlasted-revocation.md) | tokens shared keys, outlasted their revocation and read the forwards |
 | [unlisted-25, manual-24](unlisted-25-webhooks-outlast-a-rotation.md) | webhooks outlast a rotation of the admin token |
 | [unlisted-27](unlisted-27-admitted-payments-take-30-s.md) | admitted payments take 30 s on a starved host |
 | [unlisted-28](unlisted-28-a-lost-zone-leaves-no-margin.md) | with a zone lost, each further restart stopped the hub |
@@ -766,4 +799,11 @@ Some earlier bugs have some of those names too. Those that are open are in [the 
 | [wiles-2](wiles-2-a-parked-commitment-after-a-slow-rise.md) | a revoked, bloated commitment still robs the hub if fees rise after the payment |
 | [wiles-3](wiles-3-an-early-close-gives-a-false-reason.md) | the early close for a rise comes unannounced, for nothing, and with a false reason |
 | [witness-2](witness-2-a-second-copy-drops-relayed-letters.md) | an override that lost nothing dropped letters during a move |
-| [wright-1 to wright-4](wright-1-what-the-planner-still-gets-wrong.md) | what the planner of coins still gets wrong |
+| [wright-1 to wright-4](wright-1-what-the-planner-still-gets-wrong.md) | what the planner of coins got wrong |
+| [tclus-1](tclus-1-new-disks-lack-the-history.md) | replacing every disk in turn erased the history of forwards |
+| [toffer-3](toffer-3-a-path-key-that-is-no-point.md) | one HTLC took a routing peer's channel down until it was force-closed |
+| [trefund-1](trefund-1-tiny-htlcs-dilute-a-shared-penalty.md) | a cheat diluted the shared penalty with tiny HTLCs |
+| [logs-1](logs-1-a-lost-offer-is-refunded-too-soon.md) | a hub refunded a lost offer that its payee could still claim |
+| [toffer-2 and toffer-4](toffer-2-what-a-restored-wallet-forgets.md) | a restored wallet left a repayment out of its history, and took a second payment for an offer's invoice |
+| [twallet-6](twallet-6-incomplete-payments-fill-the-orders.md) | incomplete payments kept a wallet from buying room |
+| [toffer-1, -5, -6, tclus-2](toffer-1-lesser-finds.md) | lesser finds in the first offers, and in overrides |

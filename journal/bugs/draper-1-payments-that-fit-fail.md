@@ -17,5 +17,16 @@ A relay does not empty its channels in that way. It can name a price instead, an
 
 ## brim-1: remote channels that must be nearly filled
 
-This is open, and no cure was tried. The same random networks still show it. A hub does not know others' balances, and finds them by halving. So it can fail a payment that needs most of the room of several remote channels,
-such as 154,000 sat over two that can each send about 92,000. The failure is retryable, and takes a minute. `TestOpenBugAPaymentThatNearlyFillsRemoteChannelsFails` shows it.
+A hub does not know others' balances, and finds them by halving. It failed payments that needed most of the room of several remote channels.
+
+We had blamed the halving, and meant to try amounts between each channel's learned bounds. A trace showed that halving converges well: 10 of 32 allowed failures placed all but 12,828 sat of 205,252.
+The search then gave up, because it never split below 10,000 sat. That floor is right for a first plan, and wrong once parts wait at the payee. It is now 1,000 sat from then on.
+
+| Share of the room, in 30 random sets of 2 to 4 channels | 80% | 90% | 95% | 98% | 99% |
+| --- | --- | --- | --- | --- | --- |
+| Failed before | 0 | 1 | 15 | | |
+| Fail now | 0 | 0 | 0 | 21 | 30 |
+
+The rest is open. Each further HTLC takes some room for its own fees, so we expect that only nearly exact first guesses would fit there. We have not tried that.
+
+**Tests.** `TestAPaymentThatNearlyFillsRemoteChannelsIsMade`, `TestRandomRemoteChannelsAreNearlyFilled` and `TestOpenBugAPaymentThatAlmostExactlyFillsRemoteChannelsFails`.

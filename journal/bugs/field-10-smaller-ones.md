@@ -13,3 +13,15 @@ at the market's rate still has no limit, since somebody asked for it and can nam
 **Cost.** With the defaults, the smallest first payments are `unavailable` above about 330 sat/vB.
 
 **Tests.** `TestAnInvoiceThatNamesNoChannelDoesNotSayYet`, `TestAStrangersDustHindersNothing`, `TestNoChannelIsOpenedUnaskedAtAnyPrice`.
+
+## The dust came back with the default fee limit
+
+**How it showed.** 0.5.0 gave withdrawals a default fee limit. 1,450 coins of 546 sat are each worth their own fee, but together they cost more than that limit, so `withdraw all` was refused.
+`TestAStrangersDustHindersNothing` missed it, because its helper lifts the limit.
+
+**Fix** (`wallet/withdraw.go`). A sweep drops its smallest coins until its fee fits. It drops none over 5,000 sat, since a caller who asks for everything must not be left with real money unawares. It is refused as before if that is not enough.
+A stranger can still cause that refusal with several hundred larger coins, which is a gift of millions of satoshis.
+
+The bound was at first only on each coin. A wallet of one 50,000 sat coin and 1,400 of 3,000 sent 1% of its money, and the answer did not show that. Now a sweep is refused if it would leave more than it spends, and its answer has the sum that it has left out.
+
+**Test.** `TestAWithdrawalOfEverythingLeavesOutOnlyDustToKeepItsFeeLimit`.

@@ -49,3 +49,9 @@ The cost is that a slow leader can keep its lead for as long as that first messa
 So a machine remembers for 10 minutes which links were slow for a long message, and gives the keepalives if another machine would be no faster (`TestARunOfLongRecordsIsCommittedThoughEveryLinkIsSlow`).
 
 **Cost.** Those four records now take one election and 23 s. A slow leader keeps its lead if a second machine's links were as slow in the last 10 minutes.
+
+## Two waits that add up (flakes-19)
+
+`TestAShorterRecordOnASlowerLinkIsCommitted` failed once under the race detector, and then in 1 of 40 runs of its largest record. The term rose 0.83 s after the call, with no stall and no handover.
+By our reading, the leader's long turn gets its first keepalive after up to 0.4 s, and the record that follows after up to 0.37 s more, since both waited for a look every 200 ms. They are now looked for every 50 ms. The test is unchanged.
+It then passed 144 of 144, on a host that was busier, and so excused more runs.

@@ -6,6 +6,6 @@
 
 **Fix** (`liquidity/mixedparts.go`). An order remembers which channel carried its payment, and further parts follow there, each with its share of the forwarding fee. None does once a channel or a splice is being made for the order, since that would then go unpaid.
 
-**What stays.** The channel is not stored. After a restart, a failover or a move between the parts, the first payer fails as before, and may try again.
+**The second fix.** That channel was not stored, so after a failover between the parts the first payer failed as before. The plan was to store it. But the channel's own HTLCs already say where a payment's other parts are, so the field is gone, and a part follows any of the same hash that the payee holds. `TestTheFirstOfTwoPayersPaysOverRoomThoughTheHubFailsOverBetweenTheirParts` shows it.
 
 **Test.** `TestTheFirstOfTwoPayersInPartsPaysOverRoomThatCameSinceTheInvoice`. Its first draft passed without the fix, because the two late parts added up to a whole payment and were delivered as one.

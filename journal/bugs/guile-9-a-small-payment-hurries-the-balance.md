@@ -4,7 +4,7 @@
 
 **Cause.** As soon as any HTLC was at stake, the child's limit rose by half of our balance, which has no deadline.
 
-**Fix.** The balance adds only what it could pay by itself, with no deadline. The outputs are also bounded by [allowances](../../docs/exposure.md#the-peers-outputs).
+**Fix.** The balance adds only what it could pay by itself, with no deadline. The outputs are also bounded by [allowances](../../docs/internals/exposure.md#the-peers-outputs).
 
 **Test.** `TestASmallPaymentPutsNoBalanceInAHurry`. The tester's script and its control pass.
 

@@ -11,7 +11,11 @@
 
 **Cost.** An unpaid note goes twice on each connection. A dishonest phone that holds its note back until the payer is refunded still costs the hub that payment, as an absent payee does (leads-7).
 
-## joiner-2, open
+## joiner-2: a note for an archived channel
 
-The hub reads a note only for a channel that it still has. If the phone force-closes and then sleeps until the restored hub has archived that channel, the invoice stays `arriving`, with no alarm.
-This is older than that fix. No cure has been tried: the archive would have to keep the channel's last push. `TestOpenBugANoteIsIgnoredOnceItsChannelIsArchived` shows it.
+The hub read a note only for a channel that it still had. If the phone force-closed and then slept until the restored hub had archived that channel, the invoice stayed `arriving`.
+
+**Fix** (`shard/latenotes.go`). When a channel ends, a hub keeps its id, its last push and the funding that its close spent, in one row for each peer. One function checks a note against that or against a live channel.
+Keeping the channel itself for longer would only have moved the limit. The row holds a peer's 32 newest channels, and none that was archived before format 9.
+
+**Test.** `TestANoteIsPaidOnceAfterItsChannelIsArchived`, which also shows the note again after a failover and after a second restore.

@@ -50,3 +50,5 @@ cannot tell their scene from one in which the third has confirmed records that b
 
 A second model tried to refute this in two ways, and neither holds. That A has led all along proves nothing, since B and C may have had a later term that B's disk has lost.
 Writing the last word to another disk at a shutdown does nothing for a power cut or a panic, and a stop in good order already has the silent machine sidelined.
+
+**In 0.6.0** mainnet's `init --hub` refuses a layout of three replicas unless `--replicas 3` asks for it. The waits of known-21, trails-4 and trails-5 remain for those who ask.

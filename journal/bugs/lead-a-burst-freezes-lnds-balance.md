@@ -2,7 +2,7 @@
 
 **Found** as a lead, by the model that led the fixes, and tried with lnd: 200 payments of 10,000 sat at once.
 
-**Cause.** A side keeps a [bond](../../docs/exposure.md#bonds) for its dearest commitment until the next splice, and lnd cannot splice. Past about 50 HTLCs, each adds up to 1,930 sat.
+**Cause.** A side keeps a [bond](../../docs/internals/exposure.md#bonds) for its dearest commitment until the next splice, and lnd cannot splice. Past about 50 HTLCs, each adds up to 1,930 sat.
 
 **New channels** let lnd have 30 HTLCs, which raises no bond. In markets of 5 and 50 sat/vB, it had to keep the same 54,330 sat after the burst as before. Its allowance is fixed, so that cannot freeze either.
 

@@ -29,4 +29,4 @@ a channel's whole balance for weeks. Our splice-in that leaves it, as the opener
 
 It leaves its own open splice-out out of its balance altogether. A payment of more than that splice leaves it makes a commitment that cannot exist, which no answer of ours can mend. The manual says not to pay from it until the lock.
 
-`TestOpenBugCLNStopsTheChannelByPayingMoreThanItsSpliceOutLeaves` shows what is left, with Core Lightning.
+`TestOpenBugCLNStopsTheChannelByPayingMoreThanItsSpliceOutLeaves` shows what is left, with Core Lightning 26.06. Release 26.12 has fixed it, and there the test requires that.

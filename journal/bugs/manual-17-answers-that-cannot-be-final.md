@@ -9,6 +9,10 @@ So `paid` is false in one and `reversed` in the other, and only `unknown` is tru
 An invoice could instead stay `open` until the payer has signed for the claim. But the payer has `succeeded` from the preimage on, and may never sign. Its invoice would then be `open` for days, though it has a proof of payment.
 The manual of 0.4.0 also promises that an invoice is `paid` once it is claimed, and `SettleInvoice` answers so while the payer is offline.
 
+**What a merchant can be told** is when the doubt has ended: `final`, once every part's removal is irrevocable or its claim is 3 deep, on a confirmed funding. It is worked out when asked, from the channels, and nothing is stored.
+A stored flag with an event was the other design. It costs every received payment a write and, on a hub, a letter, and a second `paid` event would make a shop that follows 0.5.0's manual deliver twice.
+The price is that a merchant polls. `TestAPaidInvoiceIsFinalOnlyOnceNoCloseCanChangeIt` has the three ways in which it ends.
+
 **unlisted-17: the invoice is `reversed` while the payer has `succeeded`.** The payee's late claim and the hub's timeout are both signed and unmined when the hub's incoming HTLC is about to expire.
 The hub must then collect from the payer or let it fail, and a miner chooses afterwards. If it collects and the timeout is mined, the invoice is `reversed`. If it does not and the claim is mined, a payment that `failed` has paid its invoice, at the hub's cost.
 The two histories are the same up to that choice. The hub takes the side on which it holds the money, and so can [pay it back](known-2-collected-and-taken-back.md), which makes the invoice `paid` again.

@@ -33,4 +33,4 @@ refuse the signature, and an honest phone cannot foresee a rise of *our* estimat
 the number of outputs first, and raises the rate only when that has been answered. `TestAPeersOutputsKeepToTheLimitOnFeesInASpike`, `TestAPhoneThatWakesInASpikeIsPaidAtOnce`.
 
 A peer that takes no allowance sends the same messages in an honest burst as a cheat does. For it one cannot have all three of a commitment that pays the market, a bound, and no refusal.
-[The manual](../../docs/exposure.md#the-peers-outputs) says where the line is.
+[The manual](../../docs/internals/exposure.md#the-peers-outputs) says where the line is.

@@ -8,7 +8,7 @@
 **porter-4.** Both halves were thought to need format 8, and neither does.
 
 - The mark of an override is a bit of the Raft term, which 0.4.0 takes for any other number. The control group stores the count that it has seen under a key that 0.4.0 never reads, since that group is never moved.
-  A shard's count still waits, because a move under 0.4.0 would stop at the unknown key. `TestAnOverrideBeforeAnUpgradeIsFinalIsCountedAsTheOperators`.
-- That a webhook is owed a gap is now the beginning of its `failure`, which both releases store. `TestARestoreBeforeAnUpgradeIsFinalOwesAGap`.
+  A shard's count still waits, because a move under 0.4.0 would stop at the unknown key. `TestAnOverrideIsCountedAsTheOperators`.
+- That a webhook is owed a gap is now the beginning of its `failure`, which both releases store. `TestARestoreOwesAGap`.
 
 **Cost.** `webhook list` shows that failure until the gap is delivered. A machine that still runs 0.4.0 does neither thing, as in that release.

@@ -8,6 +8,12 @@
 
 **Options that were dropped.** A debt is repaid by a new channel, so a payer and a payee in league would get channels for free. A lock on the hash covers only payers at one hub, and adds a round between shards to every relay. A different `total_msat` for each relay would keep the sets apart, but makes every split payment overpay.
 
-**What is left.** After a doubt, or a close that left a part undecided, the hub cannot know what was delivered. `relay.Unsure` then leaves the surplus as a `gain`, with a warning. That field needs format 8, so refunds begin with `cluster finalize`.
+**The first fix gave up too early.** It kept the money if the payer's channel closed, and after every restart of a lone hub.
 
-**Test.** `TestEachOfTwoPayersGetsBackWhatThePayeeDidNotTake`.
+- A refund now ends only when it is paid, or its payee itself refuses it. So it waits for any later channel. When 1,024 wait on a shard, the smallest gives way: with "first come", dust could have crowded out every honest refund.
+- A doubt alone no longer makes a relay `Unsure`. The doubtful offers already tell whether a lost state can have paid a part: it cannot if the peer confirms the channel. So only a part that ends by a close, by its expiry, or with no result makes it so.
+- The refund's preimage is derived from the relay's onion secret. A restored hub that ends the relay again then repeats the same keysend, which an honest phone takes once.
+
+**What is left.** A hub that really cannot know what was delivered keeps the surplus as a `gain`, with a warning.
+
+**Tests.** `TestEachOfTwoPayersGetsBackWhatThePayeeDidNotTake`, `TestARefundOutlastsItsPayersChannel` and `TestALoneHubThatRestartsStillRefunds`. `TestARestoredHubRefundsNoPartThatItsLostStateHasPaid` guards the other side: with no `Unsure`, the hub there gives away 95,000 sat.

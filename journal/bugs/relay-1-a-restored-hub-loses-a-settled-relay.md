@@ -14,7 +14,7 @@ But the loss needs a payer that stays away, and other forwards push its preimage
 With 400 kept, which is 40 KB of the 64 KB allowed, 1,000 forwards sent 31 MB, since each commitment repeats the whole backup.
 
 **Narrowed for a routing peer that offers peer storage,** by keeping only the preimages of absent payers (`shard/untold.go`). We had thought that this needs a letter for each forward. But one list for each block will do:
-each shard sends the settled HTLCs that its payers have yet to sign for, and that replaces its last list. So other traffic pushes nothing out, and nothing is stored. A hub that knows of its restore takes them as payouts.
+each shard sends the settled HTLCs that its payers have yet to sign for, and that replaces its last list. A connected payer is [first given 5 s](../real-traffic.md). So other traffic pushes nothing out, and nothing is stored. A hub that knows of its restore takes them as payouts.
 One counts once beside a spliced payee's receipt for the same HTLC. `TestARestoredHubCollectsFromAnAbsentPayerByItsBackupWithARoutingPeer` shows it, against our own node with only the standard features.
 
 It leaves a payment that was settled after the last block, one that is not among the 32 largest, and a restore that goes unnoticed. It costs a letter for each shard, routing peer and block, and up to 2.5 KB in each `peer_storage`. It needs format 8.

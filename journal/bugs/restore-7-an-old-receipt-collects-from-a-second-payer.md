@@ -6,7 +6,7 @@
 
 **Cause.** A receipt did not say whose payment it was, and the hub had lost that.
 
-**Fix.** The hub gives each forward a [source tag](../../docs/protocol.md#source-tags), which is the incoming HTLC's name in one AES block (`channel/sourcetag.go`). The payee returns it with the receipt, and the [matching](../lost-payouts.md) allows only that channel.
+**Fix.** The hub gives each forward a [source tag](../../docs/internals/protocol.md#source-tags), which is the incoming HTLC's name in one AES block (`channel/sourcetag.go`). The payee returns it with the receipt, and the [matching](../lost-payouts.md) allows only that channel.
 
 A channel that is younger than the backup is found under a new alias. So a channel's salt now begins with its alias, and comes back in the backup with the peer, whose layout is unchanged.
 

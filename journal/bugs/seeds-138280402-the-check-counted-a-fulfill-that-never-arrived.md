@@ -6,5 +6,7 @@
 The hub closed at 195 with the HTLC in its commitment, timed it out at 196, and reported the payment as failed.
 `checkStaleAnswers` asks `end.paid`, which reads the last commitment that either end has signed. That includes one that never arrived, and it ignores the one that was mined.
 
-**Not changed, so the seed still fails.** In a trial, the invoice's check asked whether `legOf(hash).fate` is `delivered`, which follows the chain. The seed then passed to its end, with the count of money.
-That was run on this seed alone, and was not kept: a new rule needs a sweep and a review.
+**Fix.** The check lets an invoice be `reversed` if a mined commitment held its HTLC, and that was timed out or had no output (`leg.lostOnChain`). Every other denial fails as before.
+Asking only whether the chain shows the HTLC delivered was simpler, and was not taken: it would also pass an invoice that reads `open` while its settlement is signed and still on its way.
+
+**Shown by** the seed, which failed before the change and passed after it.

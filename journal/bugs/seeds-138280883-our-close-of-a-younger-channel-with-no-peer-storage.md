@@ -10,7 +10,7 @@ The chain shows only the script's hash, and no standard message but peer storage
 
 **Why it stays open.** No restored node can mend it: it cannot spend a P2WSH output without the script. The point would have to be kept in a third place when the channel opens.
 
-**The simulator** excuses this loss only after a restore from the seed (`unfindable`). A backup that is older than the channel knows no more of it than the seed does.
-That rule is unchanged, so the seed still fails.
+**The simulator** excused this loss only after a restore from the seed (`unfindable`), and then for any channel, even one opened since. It now notes which channels each backup has, and excuses those that a restore has forgotten.
+At 6cd790d2 the seed fails without that change and passes with it. A later sweep met the same loss in seed 94000001 of any corner, with `--light`.
 
 **Test.** `TestOpenBugOurCloseOfAYoungerChannelIsLostIfThePeerKeepsNoBackup`. It also shows that the balance is swept if the same peer offers peer storage.

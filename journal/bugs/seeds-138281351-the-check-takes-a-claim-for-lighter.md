@@ -6,4 +6,6 @@
 At 253 sat/kw that is 290 sat, and half of the HTLC is 284. The simulator's `claimWeight` is 1,120, which is 24 less: what fixed keys add to the script.
 So at that feerate it wants HTLCs of 568 to 579 sat claimed, which the node rightly leaves.
 
-**Not changed.** The rule is as it was, and the seed still fails. The cure is to count those 24 units for a commitment with fixed keys.
+**Fix.** The simulator adds those 24 units if the point that was announced for the mined commitment is one of fixed keys (`channel.claimWeight`). Other commitments are judged as before.
+
+**Shown by** the seed, which failed before the change and passed after it.

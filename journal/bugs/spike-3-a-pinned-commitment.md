@@ -26,4 +26,4 @@ It also looked for an output that we can spend, or an input that we can conflict
 
 **Tests.** `TestACloseThatIsHeldUpHasAnAlarm`, and `TestOpenBugAPinnedCommitmentOutlastsAPlainHTLC`.
 
-**Later.** Between spliced nodes, [the claim window](../claim-window.md) keeps a delayed close from losing the payment.
+**Later.** A hub [closes 72 blocks early](../covering-closes.md#closing-early) for large plain HTLCs. Between spliced nodes, [the claim window](../claim-window.md) keeps a delayed close from losing the payment.

@@ -44,7 +44,7 @@ These were found by the model that tested restores and debts.
 | Bug | How it showed, and why | Fix | Test |
 | --- | --- | --- | --- |
 | steward-3 | A push that the backup had as a queued splice was repaid twice. It became a debt only after the start, under a new alias, so it was neither marked nor given the same digits | The digits come from the payment hash, and whatever a stale channel leaves is marked. Any other debt is checked from its own height, which covers an unnoticed restore | `TestAPushThatTheBackupHasAsASpliceIsRepaidOnce` |
-| steward-2 | A payee's note was paid twice by directories from before `cluster finalize`. They read the lost fundings when they could not list them, and later took the empty list for proof | The wallet stores the height from which the list is whole, and leaves an older note to the operator | `TestANoteGetsNothingIfItsRepaymentWasReadBeforeAnUpgradeWasFinal` |
+| steward-2 | A payee's note was paid twice by directories from before `cluster finalize`. They read the lost fundings when they could not list them, and later took the empty list for proof | The wallet stores the height from which the list is whole, and leaves an older note to the operator | `TestANoteGetsNothingIfARestoredHubHasReadItsRepayment` |
 | Its first lead | The digits alone let one lost funding in a thousand pass for a repayment, so a busy hub would have dropped most debts | The lock time. Only a channel of a transaction that repays somebody can now match: about once in 10^8 if that has one repayment, and once in 10^3 if it has dozens | `TestNoOtherLostFundingPassesForARepayment` |
 | Its second lead | A shard that went back alone repaid a debt, since the wallet had lost nothing | The wallet lists its own repayments too. At first it kept one that a reorg had undone, and dropped the debt, which the script of suspects-6 caught | `TestAShardThatGoesBackAlonePaysADebtOnce` |
 | steward-5 | A deposed leader logged that a sound hub was stale, for a record that was never committed | That line, and every complaint about a peer, follows the commit | `TestAProofIsLoggedOnlyOnceItIsCommitted` |

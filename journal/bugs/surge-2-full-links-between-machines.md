@@ -16,3 +16,7 @@ These are the calls that one group finished in a simulated minute, of 6,000 offe
 
 One slow follower held up a sound majority, which the manual promises it does not. The likely cause of the elections is that the calls which waited became one record, too large for the link. We dropped the change.
 A fix must refuse new payments at admission, and not hold back Steps. Only a run on separate machines could prove that.
+
+## Narrowed
+
+Admission now sees the queues, as [full links](../full-links.md) describes. It ignores a machine's one worst link, so the expected failure stands.

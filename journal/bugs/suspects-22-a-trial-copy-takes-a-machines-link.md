@@ -11,3 +11,9 @@
 
 **What remains has no fix.** A copy is still heard while its original is down (`TestOpenBugATrialCopyIsHeardWhileItsOriginalIsDown`). A machine that was stopped, copied and started elsewhere is either a trial or a move,
 and only its operator knows which. We built the refusal, and it locked out the machine that had moved. So the manual still says to keep it from the hub's machines.
+
+## The fix, in 0.6.0
+
+The wrong guess above was that only the operator can tell a trial from a move or a proxy. The listed address can. Each machine puts a random ticket in the hello that it sends to that address, and a machine that gives another address for itself must show the ticket.
+One behind a proxy gets it, and a copy never does. A machine that has moved is refused until the operator lists its new address, which costs nothing, since the others could not dial it before that either.
+Releases up to 0.5.0 have no tickets, and keep the old rule. See `TestATrialCopyIsRefusedUntilItsAddressIsListed` and `TestMachinesBehindProxiesAreHeard`.

@@ -4,7 +4,7 @@
 
 **Cause.** All that BOLT 4 puts into a part comes from the invoice, so a payee could not tell whose it was. We had taken that to mean that there was no cure. But an onion can carry more.
 
-**Fix.** A payer, or the hub that splits its payment, puts a random [tag](../../docs/protocol.md#set-tags) into each part. A payee refuses a part whose tag is not that of the parts that wait, also in an offer of a splice. That at first caused [weaver-1](weaver-1-two-payers-of-a-first-invoice-both-fail.md).
+**Fix.** A payer, or the hub that splits its payment, puts a random [tag](../../docs/internals/protocol.md#set-tags) into each part. A payee refuses a part whose tag is not that of the parts that wait, also in an offer of a splice. That at first caused [weaver-1](weaver-1-two-payers-of-a-first-invoice-both-fail.md).
 So one tagged payer is enough. The tag is stored with the invoice, because the row of the parts is an array that cannot grow.
 
 **Cost.** A part's onion has 8 more bytes, which show its payee that a spliced node built it. The second payer gets a retryable failure first. It needs format 8 at both ends.
@@ -36,3 +36,6 @@ It was dropped. Nor can a payer mend the answer afterwards. The preimage is out 
 ## No fix is possible for two payers with no tags
 
 Two untagged halves have the same bytes whether one payer or two sent them, and the first case must be paid. They may come over the same channel or different ones in either case. The same holds for a loose tag beside a part with none.
+
+Each payer is at least told what it delivered. `delivered_msat` falls when one of its parts fails after the proof, or when its hub's refund names the payment. Anybody who knows the hash can send such a keysend, but only by really giving that money back.
+`TestAPayerIsToldHowMuchItsOwnPartsDelivered` and `TestEachOfTwoPayersGetsBackWhatThePayeeDidNotTake` show the two ways.

@@ -1,6 +1,6 @@
 # unlisted-27: admitted payments take 30 s on a starved host
 
-**Found by** the model that listed the journal's open remarks. It is now traced, and given up after one attempt.
+**Found by** the model that listed the journal's open remarks. A first attempt failed, and a new limiter ended it.
 
 **How it showed.** We ran `surge.toml --scale 0.15 --load 2 --hub-cores 1` on four cores of a busy host. In three runs, admitted attempts had a p99 of 8, 19 and 63 s. Every audit was exact.
 
@@ -13,4 +13,6 @@ On real processes it showed no gain: the p99 was 7 and 53 s in two runs, and in 
 
 **A wrong guess.** The 30 s is no constant of the hub's. It is only how long that backlog took to clear.
 
-**Test.** `TestOpenBugUnfinishedPaymentsPileUpWhileThePeersAreStarved`.
+**Fix.** [The limit](../littles-law.md) now follows the payments that payers commit. In the test the backlog is about 1 s of work. It was not run again on real processes with starved peers.
+
+**Test.** `TestUnfinishedPaymentsDoNotPileUpWhileThePeersAreStarved`.

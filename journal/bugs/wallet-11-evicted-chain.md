@@ -24,3 +24,10 @@ A handle for every transaction was tried, and ends the bug. It adds 99 vB to a w
 
 A dropped root that had paid the market, and whose only change a funding has spent, cannot be bumped. It has no output for a child. A child of the funding would make a package of three, which a full mempool does not take. To replace either changes
 the funding's txid, on which a peer has signed its commitment and may have been paid. Both wait for the mempool's minimum to fall, and `bump` says why. `TestOpenBugADroppedFundingUnderAnotherCannotBeBumped`.
+
+## A second attempt, which was not kept
+
+[This patch](../funding-handles.patch) gives every funding a handle, and has a funding leave each unmined parent its smallest change. It ends the bug's test. One other test fails, by a token's share of the larger fee.
+
+But it trades a rare wait for a common one. An opening or a sale that needs the change of a withdrawal, or of a funding with under about 100,000 sat of change, is `busy` until the next block, in any market. Each funding also costs 99 vB more.
+The bug needs a full mempool that has risen past a transaction which paid the estimate, and loses nothing.

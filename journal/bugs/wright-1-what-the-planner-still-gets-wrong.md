@@ -1,11 +1,15 @@
-# wright-1 to wright-4: what the planner of coins still gets wrong
+# wright-1 to wright-4: what the planner of coins got wrong
 
-**Found by** the model that attacked the fixes of hooper-1 to hooper-3. All four are open, and no cure has been tried. All but wright-2 came with the planner.
+**Found by** the model that attacked the fixes of hooper-1 to hooper-3. All but wright-2 came with the planner. [The numbers](../planning-coins.md#mending-it) are with the design.
 
-- **wright-1.** A claim of 300,000 sat waits for an unmined close with four payments of 350,000, though the coin can pay for only one of them, and is lost when fees double. `waits` compares their sum, and not the part that the coins could save.
-  See `TestOpenBugAClaimWaitsForPaymentsThatItsCoinCannotSave`.
-- **wright-2.** A claim with 124 blocks left pays 58% of its amount to pool two coins, and the claim that it evicts is lost. `spares` holds one rival's fee to the limit, but the floor is the sum of all. It has no test.
-- **wright-3.** Once fees rise by over a quarter, a child no longer counts as healthy. A claim then evicts it for 35,052 sat, where waiting cost 18,590, since the plan counts no fees. See `TestOpenBugAClaimThatCanWaitOutbidsAStuckChild`.
-- **wright-4.** In two random scenes, scarce coins went to small claims while a larger one was lost. They were not traced, and may be potter-9.
+| Bug | How it showed | Fix | Test |
+| --- | --- | --- | --- |
+| wright-1 | A claim of 300,000 sat waited for an unmined close with four payments of 350,000, though the coin could pay for only one, and was lost when fees doubled | `waits` compares what the coins could save, and not the sums | `TestAClaimDoesNotWaitForPaymentsThatItsCoinCannotSave` |
+| wright-2 | A claim with 124 blocks left paid 58% of its amount to pool two coins, and the claim that it evicted was lost | The budget is held against all of an offer's rivals together | `TestOnlyAClaimInItsLastRunsPassesItsBudgetToPoolCoins` |
+| wright-3 | After a rise of over a quarter, a claim evicted a child for 35,052 sat, where waiting cost 18,590 | A new child is spared if its budget and its coins can follow the rise | `TestAClaimThatCanWaitLetsAChildFollowARise` |
+
+**wright-4** was two random scenes in which scarce coins went to small claims while a larger one was lost. Those scenes were not kept, so the largest misses of our own were traced instead.
+One was a fault: a child spent every coin that it held for later claims, and its change was then one coin, which serves one claim in a run. It now leaves them unspent (`TestAChildDoesNotMergeTheCoinsThatItKeepsForOtherClaims`).
+The others are potter-9 and hooper-3, which stay open. So is the rest of wright-3: a claim still evicts a child that three blocks have passed over.
 
 **Why the planner stays.** The same model ran 319 fresh random scenes on real processes, with and without it. With it the phone claimed more in 64 and less in 10: 496.9 million sat against 446.9, for 2.5% more in fees.

@@ -66,7 +66,7 @@ func run(ctx context.Context, dir, chainURL, hub, invoice string) (err error) {
 	}
 	fmt.Println("Paid", paid.Payment.AmountMsat, "msat")
 
-	// This waits for the hub's next settlement, and payments go on meanwhile.
+	// This starts at once, and payments go on while it confirms.
 	asked, err := p.SpliceOut(ctx, &pb.SpliceOutRequest{IdempotencyKey: "first splice", Channel: channel.Alias, AmountSat: 100_000})
 	if err != nil {
 		return err

@@ -14,7 +14,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"harborlane.example/spliced/internal/app/config"
-	"harborlane.example/spliced/internal/op"
+	"harborlane.example/spliced/internal/contract/op"
 )
 
 // Calls a second on one machine, which may also come all at once. Each token has its own allowance,
@@ -52,7 +52,7 @@ func newAccess(admins ...string) access {
 	for _, g := range []grant{
 		newGrant(config.Admin, AdminRate, newQuota(MaxCalls, MaxBytes), func(string) bool { return true }),
 		newGrant(config.InvoiceOnly, ScopedRate, newQuota(ScopedCalls, ScopedBytes), receives),
-		newGrant(config.ReadOnly, ScopedRate, newQuota(ScopedCalls, ScopedBytes), reads),
+		newGrant(config.ReadOnly, ScopedRate, newQuota(ScopedCalls, ScopedBytes), views),
 		newGrant(config.Channels, ScopedRate, newQuota(ScopedCalls, ScopedBytes), opens),
 		newGrant(config.Metrics, ScopedRate, newQuota(ScopedCalls, ScopedBytes), scrapes),
 	} {

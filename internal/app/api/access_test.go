@@ -8,8 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"harborlane.example/spliced/internal/app/config"
-	"harborlane.example/spliced/internal/lab/openbugs"
-	"harborlane.example/spliced/internal/op"
+	"harborlane.example/spliced/internal/contract/op"
 )
 
 func TestScopedTokensMoveNoMoney(t *testing.T) {
@@ -21,7 +20,7 @@ func TestScopedTokensMoveNoMoney(t *testing.T) {
 		"Withdraw", "OpenChannels", "CloseChannel", "SetChannelPolicy", "PayInvoice", "Keysend", "SpliceIn", "SpliceOut", "CancelSplice", "BumpSplice",
 		"RunSettlement", "BumpSettlement", "AddMachine", "DrainMachine", "FinalizeUpgrade", "OverrideRestart", "ConnectPeer", "DisconnectPeer", "NewAddress",
 		"SetReplicas", "SetZones", "SplitShard", "MergeShards", "CancelMove",
-		"BuyInbound", "SetForeground", "PruneHistory", "Recover", "CreateToken", "RevokeToken", "PruneAuditLog",
+		"BuyInbound", "SetForeground", "PruneHistory", "ReloadPrices", "Recover", "CreateToken", "RotateToken", "RevokeToken", "PruneAuditLog",
 	}
 	all := slices.Concat(invoices, both, reading, admin)
 	for scope, allowed := range map[config.Scope][]string{
@@ -53,11 +52,17 @@ func TestTheChannelsTokenGivesNothingAway(t *testing.T) {
 	}
 }
 
-func TestOpenBugATokenFromBeforeTheHistoryOfForwardsMayReadIt(t *testing.T) {
+func TestReadingForwardsTakesARightOfItsOwn(t *testing.T) {
 	url, _ := serve(t)
-	status, _, _ := post(t, url, "Bearer "+config.Channels.Token(token), "ListForwards", "{}")
-	require.NotContains(t, []int{http.StatusUnauthorized, http.StatusNotFound}, status)
-	openbugs.Expect(t, "manual-5", status == http.StatusForbidden, "a token for opening channels cannot see who has paid whom", status)
+	admin := NewClient(url, token, nil)
+	for secret, may := range map[string]bool{
+		config.Channels.Token(token): false, config.ReadOnly.Token(token): false, unlimitedToken(t, admin, "reader", "read-only"): false,
+		token: true, unlimitedToken(t, admin, "support", "read-only", "ListForwards"): true,
+	} {
+		status, _, _ := post(t, url, "Bearer "+secret, "ListForwards", "{}")
+		require.NotContains(t, []int{http.StatusUnauthorized, http.StatusNotFound}, status)
+		require.Equal(t, may, status != http.StatusForbidden, secret)
+	}
 }
 
 func TestEachTokenHasItsOwnRate(t *testing.T) {

@@ -19,11 +19,11 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"harborlane.example/spliced/internal/app/node"
+	"harborlane.example/spliced/internal/base/ln"
+	"harborlane.example/spliced/internal/bolt/keys"
 	"harborlane.example/spliced/internal/cluster/replica"
-	"harborlane.example/spliced/internal/keys"
+	"harborlane.example/spliced/internal/contract/op"
 	"harborlane.example/spliced/internal/lab/simchain"
-	"harborlane.example/spliced/internal/ln"
-	"harborlane.example/spliced/internal/op"
 	pb "harborlane.example/spliced/proto/spliced/v1"
 )
 
@@ -38,8 +38,10 @@ func serve(t *testing.T) (string, *node.Node) {
 	return url, n
 }
 
-func startHub(t *testing.T) (*replica.Host, *node.Node) {
-	host, err := replica.Open(replica.Config{Dir: t.TempDir(), Workers: 1})
+func startHub(t *testing.T) (*replica.Host, *node.Node) { return startHubIn(t, t.TempDir()) }
+
+func startHubIn(t *testing.T, dir string) (*replica.Host, *node.Node) {
+	host, err := replica.Open(replica.Config{Dir: dir, Workers: 1})
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, host.Close()) })
 	n, err := node.Start(node.Config{
@@ -113,7 +115,7 @@ func TestJSONNamesItsUnitsAndShowsZeros(t *testing.T) {
 	for _, body := range []string{"{}", "", "\ufeff{}\r\n"} {
 		status, _, answer := post(t, url, "bearer "+token, "GetBalance", body)
 		require.Equal(t, http.StatusOK, status)
-		require.Equal(t, map[string]any{"spendable_sat": "0", "pending_sat": "0", "incoming_sat": "0", "reserved_sat": "0", "anchor_reserve_sat": "0"}, answer["wallet"])
+		require.Equal(t, map[string]any{"spendable_sat": "0", "pending_sat": "0", "incoming_sat": "0", "swap_in_waiting_sat": "0", "swap_in_reason": "", "reserved_sat": "0", "anchor_reserve_sat": "0"}, answer["wallet"])
 	}
 }
 
@@ -154,6 +156,8 @@ func TestBadFieldsAreNamed(t *testing.T) {
 		{"Withdraw", `{$KEY,"address":"bc1qw508d6qejxtdg4y5r3zarvary0c5xw7kv8f3t4","amount_sat":5000}`, "invalid", "address"},
 		{"Withdraw", `{$KEY,"address":"$PEER","amount_sat":5000}`, "invalid", "address"},
 		{"Withdraw", `[1]`, "invalid", ""},
+		{"SetForeground", `{}`, "invalid", "foreground"},
+		{"SpliceIn", `{"idempotency_key":"k","amount_sat":5000,"mode":"SPLICE_MODE_JOIN","fee_rate_sat_per_vbyte":2}`, "invalid", "fee_rate_sat_per_vbyte"},
 		{"DisconnectPeer", `{"node_id":"02ab"}`, "invalid", "node_id"},
 		{"DisconnectPeer", `{"node_id":"$SELF"}`, "invalid", "node_id"},
 		{"DisconnectPeer", `{"node_id":"05$HASH"}`, "invalid", "node_id"},
@@ -274,4 +278,15 @@ func FuzzJSONRequest(f *testing.F) {
 			require.Len(t, wireError(err).Details(), 1)
 		}
 	})
+}
+
+func TestAnotherNodesDescriptionIsMadeSafeToShow(t *testing.T) {
+	// Its description is "a\n\u202eb\x1b", which this program would refuse to write.
+	const invoice = "lnbcrt12345670p1p45n5sqsp5qgqqqqqqqqqqqqqqqqqqqqqqqqqqqqqqqqqqqqqqqqqqqqqqqqqqpp5qyqqqqqqqqqqqqqqqqqqqqqqqqqqqqqqqqqqqqqqqqqqqqqqqqqq" +
+		"dqvvy9w9q9wvgdsxqzpucqz059qyysgqm0kvqdwapct2clfy59qaldrdyqh9g7fq20afcu8w58h0ydq28f6jzkkfwnwdxj7f9lgscheu6ufvujeve00flfvhug3gqlrg5ej4jnsppx62jy"
+	url, _ := serve(t)
+	for method, field := range map[string]string{"DecodeInvoice": "invoice", "DecodeDestination": "destination"} {
+		_, _, answer := post(t, url, "Bearer "+token, method, fmt.Sprintf(`{%q:%q}`, field, invoice))
+		require.Equal(t, "a b\ufffd", answer["description"], answer)
+	}
 }

@@ -7,8 +7,8 @@ import (
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/reflect/protoreflect"
 
-	"harborlane.example/spliced/internal/groups/refusal"
-	"harborlane.example/spliced/internal/op"
+	"harborlane.example/spliced/internal/contract/op"
+	"harborlane.example/spliced/internal/groupkit/refusal"
 	pb "harborlane.example/spliced/proto/spliced/v1"
 )
 
@@ -17,6 +17,8 @@ type keyedRequest interface {
 	proto.Message
 	GetIdempotencyKey() string
 	GetAttemptToken() string
+	GetKeyOwner() string
+	GetHistory() string
 }
 
 // withAttempt passes a request's attempt token on to the node.
@@ -79,6 +81,10 @@ func (c *tokenClient) PayInvoice(ctx context.Context, r *pb.PayInvoiceRequest) (
 
 func (c *tokenClient) PayLightningAddress(ctx context.Context, r *pb.PayLightningAddressRequest) (*pb.PayLightningAddressResponse, error) {
 	return attempt(ctx, c, c.Client.PayLightningAddress, r, r.GetIdempotencyKey())
+}
+
+func (c *tokenClient) PayOffer(ctx context.Context, r *pb.PayOfferRequest) (*pb.PayOfferResponse, error) {
+	return attempt(ctx, c, c.Client.PayOffer, r, r.GetIdempotencyKey())
 }
 
 func (c *tokenClient) Withdraw(ctx context.Context, r *pb.WithdrawRequest) (*pb.WithdrawResponse, error) {

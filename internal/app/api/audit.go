@@ -19,8 +19,9 @@ import (
 
 	"harborlane.example/spliced/internal/app/auditlog"
 	"harborlane.example/spliced/internal/app/node"
-	"harborlane.example/spliced/internal/bip21"
-	"harborlane.example/spliced/internal/op"
+	"harborlane.example/spliced/internal/bolt/bip21"
+	"harborlane.example/spliced/internal/contract/op"
+	"harborlane.example/spliced/internal/network/destination"
 	pb "harborlane.example/spliced/proto/spliced/v1"
 )
 
@@ -59,11 +60,14 @@ func (c *auditedCall) begin(ctx context.Context, named *op.Token) (err error) {
 		return nil
 	}
 	begin := &op.BeginCall{Nonce: named.Nonce}
-	if !named.Unlimited && classOf(c.Method) != spendsNothing {
+	switch {
+	case !named.Unlimited && classOf(c.Method) != spendsNothing:
 		c.Charge, begin.Most, err = chargeFor(named.Name, c.request)
 		if err != nil {
 			return err
 		}
+	case slices.Contains([]string{"SpliceIn", "SpliceOut", "BuyInbound"}, c.Method): // A revocation finds a splice by its outflow.
+		c.Charge = chargeID(named.Name, c.request, cost{once: c.request.(keyedRequest).GetIdempotencyKey()})
 	}
 	begin.Record = c.AuditRecord
 	if c.Charge != nil {
@@ -95,7 +99,7 @@ func (c *auditedCall) end(ctx context.Context, answer any, failure *op.Error, lo
 	}
 	c.node.AuditSpool().Add(c.AuditRecord)
 	// Payments are too many for the process's log.
-	if !slices.Contains([]string{"PayInvoice", "PayLightningAddress", "Keysend", "SettleInvoice", "CancelInvoice"}, c.Method) {
+	if !slices.Contains([]string{"PayInvoice", "PayLightningAddress", "PayOffer", "Keysend", "SettleInvoice", "CancelInvoice"}, c.Method) {
 		log.Info("audit", auditlog.Attrs(&c.AuditRecord)...)
 	}
 	if c.Charge != nil {
@@ -116,7 +120,7 @@ func withoutQuery(method, request string) string {
 }
 
 // unrecordedFields are secret, or say nothing about what was asked.
-var unrecordedFields = []protoreflect.Name{"preimage", "token", "attempt_token", "hints"}
+var unrecordedFields = []protoreflect.Name{"preimage", "token", "attempt_token", "history", "hints"}
 
 // describeFields bounds each field by itself, so that padding one hides no other.
 func describeFields(m protoreflect.Message) string {
@@ -174,12 +178,16 @@ func describeValue(field protoreflect.FieldDescriptor, value protoreflect.Value)
 	return value.String()
 }
 
-// payeeIn reduces a bitcoin: URI to the part that the field pays, which a long label could otherwise push out of the record.
+// payeeIn reduces a bitcoin: URI or a web link to the part that the field pays, which a long label could otherwise push out of the record.
 func payeeIn(field protoreflect.Name, value string) string {
-	if !bip21.Is(value) {
+	if field != "address" && field != "invoice" {
 		return value
 	}
-	switch uri, _ := bip21.Parse(value); field {
+	code := destination.Classify(value)
+	if code.Kind != destination.URI {
+		return code.Text
+	}
+	switch uri, _ := bip21.Parse(code.Text); field {
 	case "address":
 		return cmp.Or(uri.Address, value)
 	case "invoice":

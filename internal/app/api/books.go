@@ -5,8 +5,7 @@ import (
 
 	"connectrpc.com/connect"
 
-	"harborlane.example/spliced/internal/ledger"
-	"harborlane.example/spliced/internal/op"
+	"harborlane.example/spliced/internal/money/ledger"
 	pb "harborlane.example/spliced/proto/spliced/v1"
 )
 
@@ -16,11 +15,8 @@ func (s *service) ExportBooks(ctx context.Context, r *pb.ExportBooksRequest, str
 	if p.err != nil {
 		return p.err
 	}
-	// It holds every channel's accounts until it has been read.
-	waiting, cancel := context.WithTimeout(ctx, DefaultTimeout)
-	defer cancel()
-	if visitOf(ctx).awaitTurn(waiting, "ExportBooks") != nil {
-		return op.Errorf(op.Busy, "a token may have %d exports in progress", maxTurns)
+	if err := AwaitExportTurn(ctx); err != nil {
+		return err
 	}
 	var opening, closing ledger.Sums
 	batch := &pb.ExportBooksResponse{}
@@ -59,7 +55,7 @@ func (s *service) entryView(e *ledger.Entry) *pb.Entry {
 		At: timestamp(e.At), Kind: status[pb.EntryKind](e.Kind), Reference: e.Reference,
 		WalletMsat: int64(e.Wallet), ChannelsMsat: int64(e.Channels), AmountMsat: int64(e.Amount), FeeMsat: int64(e.Fee),
 		PeerChangeSat: int64(e.PeerChange), Forwards: e.Forwards, ForwardedMsat: int64(e.Forwarded), PossibleLossMsat: int64(e.PossibleLoss),
-		NodeId: ifKnown(e.Peer), Address: s.address(e.Script), IdempotencyKey: text(e.Key), ExternalId: text(e.ExternalID),
+		NodeId: ifKnown(e.Peer), Address: s.address(e.Script), IdempotencyKey: keyView(e.Key), KeyOwner: keyOwnerView(e.Key), ExternalId: text(e.ExternalID),
 	}
 	if e.Channel != 0 {
 		view.Channel = e.Channel.String()

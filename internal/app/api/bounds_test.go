@@ -13,8 +13,8 @@ import (
 
 	"harborlane.example/spliced/internal/app/config"
 	"harborlane.example/spliced/internal/cluster/replica"
-	"harborlane.example/spliced/internal/groups/group"
-	"harborlane.example/spliced/internal/op"
+	"harborlane.example/spliced/internal/contract/group"
+	"harborlane.example/spliced/internal/contract/op"
 	pb "harborlane.example/spliced/proto/spliced/v1"
 )
 

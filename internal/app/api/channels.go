@@ -4,12 +4,11 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"slices"
 	"strings"
 
 	"harborlane.example/spliced/internal/app/config"
-	"harborlane.example/spliced/internal/ln"
-	"harborlane.example/spliced/internal/op"
+	"harborlane.example/spliced/internal/base/ln"
+	"harborlane.example/spliced/internal/contract/op"
 	pb "harborlane.example/spliced/proto/spliced/v1"
 )
 
@@ -42,13 +41,8 @@ func (s *service) ListPeers(ctx context.Context, r *pb.ListPeersRequest) (*pb.Li
 }
 
 func (s *service) OpenChannels(ctx context.Context, r *pb.OpenChannelsRequest) (*pb.OpenChannelsResponse, error) {
-	// A gift to a peer, or to a miner, would be a withdrawal by another name.
-	gives := r.All || r.FeeRateSatPerVbyte != 0 || slices.ContainsFunc(r.Channels, func(c *pb.NewChannel) bool { return c.PushMsat != 0 })
 	open := s.node.Open
-	if scope := visitOf(ctx).grant.scope; scope != config.Admin {
-		if gives {
-			return nil, op.Errorf(Forbidden, "the %s token may not push money, choose a fee rate or take the whole wallet", scope)
-		}
+	if owner := cmp.Or(r.KeyOwner, string(visitOf(ctx).grant.scope)); owner != string(config.Admin) && keyOwnerView(r.IdempotencyKey) == "" {
 		open = s.node.OpenScoped
 	}
 	p := s.parser()
@@ -114,10 +108,11 @@ func (s *service) GetChannel(ctx context.Context, r *pb.GetChannelRequest) (*pb.
 }
 
 func (s *service) CloseChannel(ctx context.Context, r *pb.CloseChannelRequest) (*pb.CloseChannelResponse, error) {
-	if scope := visitOf(ctx).grant.scope; r.AcceptRisk && scope != config.Admin {
-		return nil, op.Errorf(Forbidden, "the %s token may not risk a revoked commitment", scope)
-	}
 	p := s.parser()
-	channel, err := ask(ctx, p, s.node.CloseChannel, &op.Close{Channel: p.channel(ctx, r.Channel), Force: r.Force, AcceptRisk: r.AcceptRisk}, channelView)
+	request := &op.Close{Channel: p.channel(ctx, r.Channel), Force: r.Force, AcceptRisk: r.AcceptRisk}
+	if r.Address != "" {
+		request.Script = p.script(r.Address, 0)
+	}
+	channel, err := ask(ctx, p, s.node.CloseChannel, request, channelView)
 	return &pb.CloseChannelResponse{Channel: channel}, err
 }

@@ -9,13 +9,13 @@ import (
 	"harborlane.example/spliced/internal/app/config"
 	"harborlane.example/spliced/internal/app/node"
 	"harborlane.example/spliced/internal/cluster/replica"
-	"harborlane.example/spliced/internal/groups/group"
-	"harborlane.example/spliced/internal/op"
+	"harborlane.example/spliced/internal/contract/group"
+	"harborlane.example/spliced/internal/contract/op"
 	pb "harborlane.example/spliced/proto/spliced/v1"
 )
 
-func (s *service) GetCluster(context.Context, *pb.GetClusterRequest) (*pb.GetClusterResponse, error) {
-	c := s.node.Cluster()
+func (s *service) GetCluster(ctx context.Context, _ *pb.GetClusterRequest) (*pb.GetClusterResponse, error) {
+	c := s.node.CheckedCluster(ctx)
 	groups := each(c.Groups, groupView)
 	for i, g := range c.Groups {
 		groups[i].Slots = c.Map.Slots(g.ID.Index).String()

@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"harborlane.example/spliced/internal/app/config"
-	"harborlane.example/spliced/internal/groups/refusal"
+	"harborlane.example/spliced/internal/groupkit/refusal"
 	"harborlane.example/spliced/internal/sys/descriptors"
 )
 

@@ -10,7 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"harborlane.example/spliced/internal/app/node"
-	"harborlane.example/spliced/internal/groups/refusal"
+	"harborlane.example/spliced/internal/groupkit/refusal"
 	"harborlane.example/spliced/internal/lab/openbugs"
 	"harborlane.example/spliced/internal/sys/socket"
 )

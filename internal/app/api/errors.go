@@ -11,8 +11,8 @@ import (
 	"connectrpc.com/connect"
 	"google.golang.org/protobuf/types/known/durationpb"
 
-	"harborlane.example/spliced/internal/groups/refusal"
-	"harborlane.example/spliced/internal/op"
+	"harborlane.example/spliced/internal/contract/op"
+	"harborlane.example/spliced/internal/groupkit/refusal"
 	pb "harborlane.example/spliced/proto/spliced/v1"
 )
 

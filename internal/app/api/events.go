@@ -6,7 +6,7 @@ import (
 	"connectrpc.com/connect"
 
 	"harborlane.example/spliced/internal/app/node"
-	"harborlane.example/spliced/internal/op"
+	"harborlane.example/spliced/internal/contract/op"
 	pb "harborlane.example/spliced/proto/spliced/v1"
 )
 
@@ -63,6 +63,9 @@ func wakeView(w *op.Wake) *pb.Wake {
 	view := &pb.Wake{
 		NodeId: w.Peer.String(), Channel: w.Channel.String(), AmountMsat: int64(w.Amount), Until: timestamp(w.Until),
 		Reason: status[pb.WakeReason](w.Reason.String()), ExpiryHeight: w.Expiry,
+	}
+	if w.Reason == op.WakeRequest {
+		view.Channel = ""
 	}
 	if w.Reason == op.WakePayment || w.Reason == op.WakeHTLC {
 		view.PaymentHash = w.Hash.String()

@@ -4,10 +4,10 @@ import (
 	"context"
 
 	"harborlane.example/spliced/internal/app/node"
-	"harborlane.example/spliced/internal/codec"
-	"harborlane.example/spliced/internal/forwards"
-	"harborlane.example/spliced/internal/ln"
-	"harborlane.example/spliced/internal/op"
+	"harborlane.example/spliced/internal/base/codec"
+	"harborlane.example/spliced/internal/base/ln"
+	"harborlane.example/spliced/internal/contract/op"
+	"harborlane.example/spliced/internal/groupkit/forwards"
 	pb "harborlane.example/spliced/proto/spliced/v1"
 )
 
@@ -49,7 +49,8 @@ func forwardsView(page *node.ForwardPage) *pb.ListForwardsResponse {
 	view := &pb.ListForwardsResponse{
 		Forwards:           each(page.Entries, func(e *forwards.Entry) *pb.Forward { return forwardView(e, page.Peers) }),
 		UnansweredMachines: each(page.Unanswered, func(machine *int) int32 { return int32(*machine) }),
-		KeptFrom:           timestamp(page.KeptFrom),
+		InFlight:           each(page.InFlight.HTLCs, htlcView), InFlightIncomplete: page.InFlight.Incomplete,
+		KeptFrom: timestamp(page.KeptFrom),
 		Gaps: each(page.Gaps, func(gap *forwards.Span) *pb.HistoryGap {
 			return &pb.HistoryGap{From: timestamp(gap.After.Time()), Until: timestamp(gap.Through.Time())}
 		}),
@@ -72,6 +73,13 @@ func forwardView(e *forwards.Entry, peers map[ln.ShortID]ln.NodeID) *pb.Forward 
 	return view
 }
 
+func htlcView(h *op.HTLC) *pb.Htlc {
+	return &pb.Htlc{
+		PaymentHash: h.Hash.String(), Status: status[pb.HtlcStatus](h.Status), Incoming: h.Incoming, Channel: ifKnown(h.Channel), NodeId: ifKnown(h.Peer),
+		Online: h.Online, AmountMsat: int64(h.Amount), ExpiryHeight: int32(h.Expiry), Since: timestamp(h.Since), Older: h.Older,
+	}
+}
+
 func activityView(a *op.Activity) *pb.ChannelActivity {
 	if a.Since == 0 {
 		return nil
@@ -83,4 +91,13 @@ func activityView(a *op.Activity) *pb.ChannelActivity {
 		Since: timestamp(a.Since.Time()), OpenedHeight: a.OpenedHeight, LastSeenAt: timestamp(a.LastSeen.Time()), LastUsedAt: timestamp(a.LastUsed.Time()),
 		Incoming: volume(a.In), Outgoing: volume(a.Out),
 	}
+}
+
+// CheckForwardsRight is for a Route that would show forwards. It takes the context of the route's request.
+func CheckForwardsRight(ctx context.Context, n *node.Node) error {
+	v := visitOf(ctx)
+	if !v.grant.allows(listForwards) {
+		return errForbidden(v.grant.scope, listForwards)
+	}
+	return v.authorizePromptly(ctx, n, listForwards)
 }

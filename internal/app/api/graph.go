@@ -6,10 +6,10 @@ import (
 	"encoding/hex"
 	"time"
 
-	"harborlane.example/spliced/internal/ln"
+	"harborlane.example/spliced/internal/base/ln"
+	"harborlane.example/spliced/internal/contract/op"
 	"harborlane.example/spliced/internal/network/graph"
 	"harborlane.example/spliced/internal/network/route"
-	"harborlane.example/spliced/internal/op"
 	pb "harborlane.example/spliced/proto/spliced/v1"
 )
 

@@ -10,7 +10,7 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"harborlane.example/spliced/internal/app/node"
-	"harborlane.example/spliced/internal/keys"
+	"harborlane.example/spliced/internal/bolt/keys"
 	pb "harborlane.example/spliced/proto/spliced/v1"
 )
 

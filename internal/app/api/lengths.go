@@ -6,8 +6,8 @@ import (
 	"google.golang.org/protobuf/reflect/protoreflect"
 
 	"harborlane.example/spliced/internal/app/node"
-	"harborlane.example/spliced/internal/invoice"
-	"harborlane.example/spliced/internal/op"
+	"harborlane.example/spliced/internal/bolt/invoice"
+	"harborlane.example/spliced/internal/contract/op"
 )
 
 // MaxTextBytes is the longest text in a field of a request, but for those in textLimits.

@@ -4,7 +4,7 @@ import (
 	"context"
 	"strings"
 
-	"harborlane.example/spliced/internal/signmessage"
+	"harborlane.example/spliced/internal/bolt/signmessage"
 	pb "harborlane.example/spliced/proto/spliced/v1"
 )
 

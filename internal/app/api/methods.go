@@ -37,23 +37,30 @@ func classOf(method string) class {
 var classes = map[string]class{
 	"ConnectPeer":    movesNoMoney,
 	"CreateInvoice":  movesNoMoney,
+	"CreateOffer":    movesNoMoney,
 	"DisconnectPeer": movesNoMoney,
 	"NewAddress":     movesNoMoney,
 	"SetForeground":  movesNoMoney,
 
 	"Backup": spendsNothing, // Only the seed opens it.
 
-	"ResolveLightningAddress": movesNoMoney, // It has the node call a server of the caller's choice.
+	"ResolveLightningAddress": movesNoMoney, // These have the node call a server of the caller's choice.
+	"ResolveWithdrawCode":     movesNoMoney,
+	"RedeemWithdrawCode":      movesNoMoney,
+
+	"RequestInvoice": movesNoMoney, // It can have a wallet woken.
 
 	"CancelInvoice": spendsNothing,
 	"CancelSplice":  spendsNothing,
 	"SettleInvoice": spendsNothing,
 	"SignMessage":   spendsNothing,
+	"WithdrawOffer": spendsNothing,
 
 	"BuyInbound":   spendsBounded,
 	"Keysend":      spendsBounded,
 	"OpenChannels": spendsBounded,
 	"PayInvoice":   spendsBounded,
+	"PayOffer":     spendsBounded,
 	"SpliceIn":     spendsBounded,
 	"SpliceOut":    spendsBounded,
 	"Withdraw":     spendsBounded,
@@ -79,23 +86,31 @@ var classes = map[string]class{
 	"PruneAuditLog":   administers,
 	"PruneHistory":    administers,
 	"Recover":         administers,
+	"ReloadPrices":    administers,
 	"RevokeToken":     administers,
+	"RotateToken":     administers,
+	"SetReceiving":    administers,
 	"SetReplicas":     administers,
 	"SetZones":        administers,
 	"SplitShard":      administers,
 }
 
-// reads goes by the verb. It is all that the read-only token may call.
+// reads goes by the verb.
 func reads(method string) bool {
 	return slices.ContainsFunc([]string{"Get", "List", "Quote", "Subscribe", "Export", "Decode", "Verify"}, func(verb string) bool { return strings.HasPrefix(method, verb) })
 }
+
+// views is all that the read-only token may call. Who has paid whom is only for a token that names ListForwards.
+func views(method string) bool { return reads(method) && method != listForwards }
+
+const listForwards = "ListForwards"
 
 func receives(method string) bool {
 	return slices.Contains([]string{"GetInfo", "CreateInvoice", "SettleInvoice", "CancelInvoice", "GetInvoice", "ListInvoices", "DecodeInvoice"}, method)
 }
 
 func opens(method string) bool {
-	return reads(method) || method == "ConnectPeer" || method == "OpenChannels"
+	return views(method) || method == "ConnectPeer" || method == "OpenChannels"
 }
 
 func scrapes(method string) bool { return method == "Get /metrics" }

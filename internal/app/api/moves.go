@@ -4,8 +4,8 @@ import (
 	"context"
 
 	"harborlane.example/spliced/internal/app/node"
-	"harborlane.example/spliced/internal/groups/group"
-	"harborlane.example/spliced/internal/groups/move"
+	"harborlane.example/spliced/internal/contract/group"
+	"harborlane.example/spliced/internal/groupkit/move"
 	pb "harborlane.example/spliced/proto/spliced/v1"
 )
 

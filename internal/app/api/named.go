@@ -14,7 +14,7 @@ import (
 
 	"harborlane.example/spliced/internal/app/config"
 	"harborlane.example/spliced/internal/app/node"
-	"harborlane.example/spliced/internal/op"
+	"harborlane.example/spliced/internal/contract/op"
 )
 
 const (
@@ -71,7 +71,7 @@ func (t *namedTokens) find(secret string) *grant {
 }
 
 // methodSets can stand among a named token's methods.
-var methodSets = map[string]func(method string) bool{string(config.ReadOnly): reads, string(config.InvoiceOnly): receives}
+var methodSets = map[string]func(method string) bool{string(config.ReadOnly): views, string(config.InvoiceOnly): receives}
 
 func mayCall(t *op.Token, method string) bool {
 	return slices.ContainsFunc(t.Methods, func(entry string) bool {

@@ -6,9 +6,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"harborlane.example/spliced/internal/app/api"
+	"harborlane.example/spliced/internal/bolt/invoice"
 	"harborlane.example/spliced/internal/chain/consensus"
-	"harborlane.example/spliced/internal/invoice"
+	"harborlane.example/spliced/internal/network/destination"
 )
 
 func TestEachNetworksChainHashInvoicesAndAddresses(t *testing.T) {
@@ -35,7 +35,7 @@ func TestEachNetworksChainHashInvoicesAndAddresses(t *testing.T) {
 		for address, want := range v.scripts {
 			for on := range networks {
 				// The test networks share their legacy addresses.
-				if script, err := api.AddressScript(address, on.Params); on == network || address[0] == 'm' && on == consensus.Regtest {
+				if script, err := destination.AddressScript(address, on.Params); on == network || address[0] == 'm' && on == consensus.Regtest {
 					require.NoError(t, err)
 					require.Equal(t, want, hex.EncodeToString(script))
 				} else {

@@ -9,17 +9,13 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"harborlane.example/spliced/internal/app/node"
-	"harborlane.example/spliced/internal/format"
-	"harborlane.example/spliced/internal/groups/tokens"
-	"harborlane.example/spliced/internal/op"
+	"harborlane.example/spliced/internal/contract/op"
+	"harborlane.example/spliced/internal/groups/control/tokens"
 	pb "harborlane.example/spliced/proto/spliced/v1"
 )
 
 // outflowOf returns nil for a request whose money leaves during its call, if at all.
 func outflowOf(ctx context.Context, n *node.Node, request proto.Message) (*op.Outflow, error) {
-	if format.Active() < 8 {
-		return nil, nil
-	}
 	switch r := request.(type) {
 	case *pb.PayInvoiceRequest:
 		if inv, err := node.DecodeInvoice(r.Invoice); err == nil {
@@ -28,6 +24,8 @@ func outflowOf(ctx context.Context, n *node.Node, request proto.Message) (*op.Ou
 	case *pb.KeysendRequest:
 		return &op.Outflow{Key: r.IdempotencyKey}, nil
 	case *pb.PayLightningAddressRequest:
+		return &op.Outflow{Key: r.IdempotencyKey}, nil
+	case *pb.PayOfferRequest:
 		return &op.Outflow{Key: r.IdempotencyKey}, nil
 	case *pb.BuyInboundRequest:
 		return spliceOutflow(ctx, n, r.IdempotencyKey, r.Channel)
@@ -39,7 +37,7 @@ func outflowOf(ctx context.Context, n *node.Node, request proto.Message) (*op.Ou
 
 func spliceOutflow(ctx context.Context, n *node.Node, key, channel string) (*op.Outflow, error) {
 	p := &parser{node: n}
-	alias := p.channel(ctx, channel)
+	alias := p.spliced(ctx, channel)
 	return &op.Outflow{Key: key, Channel: alias.String()}, p.err
 }
 
@@ -52,9 +50,6 @@ type outflowReview struct {
 
 // reviewOutflows takes a token's name, or none for all tokens. It reports whether any has ended.
 func reviewOutflows(ctx context.Context, n *node.Node, token string) (freed bool, _ error) {
-	if format.Active() < 8 {
-		return false, nil
-	}
 	review := outflowReview{n, map[string]*op.Splices{}}
 	for page := (node.Page{Size: MaxPageSize}); ; {
 		list, err := n.Outflows(ctx, page)

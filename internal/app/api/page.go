@@ -11,7 +11,7 @@ import (
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	"harborlane.example/spliced/internal/app/node"
-	"harborlane.example/spliced/internal/op"
+	"harborlane.example/spliced/internal/contract/op"
 	pb "harborlane.example/spliced/proto/spliced/v1"
 )
 

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"context"
 	"encoding/hex"
 	"fmt"
@@ -8,9 +9,10 @@ import (
 	"strings"
 
 	"harborlane.example/spliced/internal/app/node"
-	"harborlane.example/spliced/internal/bip21"
-	"harborlane.example/spliced/internal/ln"
-	"harborlane.example/spliced/internal/op"
+	"harborlane.example/spliced/internal/base/ln"
+	"harborlane.example/spliced/internal/bolt/bip21"
+	"harborlane.example/spliced/internal/contract/op"
+	"harborlane.example/spliced/internal/network/destination"
 	pb "harborlane.example/spliced/proto/spliced/v1"
 )
 
@@ -124,7 +126,7 @@ func (p *parser) addressInURI(value string, amountSat int64) string {
 	uri, err := bip21.Parse(value)
 	switch {
 	case err != nil:
-		p.fail("address", "%v", err)
+		p.err = cmp.Or(p.err, error(destination.URIError("address", err)))
 	case uri.Address == "":
 		p.fail("address", "the URI has no Bitcoin address")
 	case uri.Amount != 0 && uri.Amount != ln.Sat(amountSat):
@@ -135,14 +137,17 @@ func (p *parser) addressInURI(value string, amountSat int64) string {
 
 // script reads an address, or a bitcoin: URI, that is to be paid an amount.
 func (p *parser) script(value string, amountSat int64) []byte {
-	if bip21.Is(value) {
+	code := destination.Classify(value)
+	p.err = cmp.Or(p.err, code.Unsupported("address"))
+	value = code.Text
+	if code.Kind == destination.URI {
 		value = p.addressInURI(value, amountSat)
 	}
 	if value == "" {
 		p.fail("address", "is required")
 		return nil
 	}
-	script, err := AddressScript(value, p.node.Params())
+	script, err := destination.AddressScript(value, p.node.Params())
 	if err != nil {
 		p.fail("address", "%v", err)
 	}

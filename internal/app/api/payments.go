@@ -5,10 +5,10 @@ import (
 	"encoding/hex"
 	"time"
 
-	"harborlane.example/spliced/internal/app/config"
 	"harborlane.example/spliced/internal/app/node"
-	"harborlane.example/spliced/internal/ln"
-	"harborlane.example/spliced/internal/op"
+	"harborlane.example/spliced/internal/base/ln"
+	"harborlane.example/spliced/internal/contract/op"
+	"harborlane.example/spliced/internal/network/destination"
 	pb "harborlane.example/spliced/proto/spliced/v1"
 )
 
@@ -27,9 +27,6 @@ func (s *service) CreateInvoice(ctx context.Context, r *pb.CreateInvoiceRequest)
 	}
 	if b := r.BuyChannel; b != nil {
 		// A peer that is trusted can make any invoice look paid.
-		if scope := visitOf(ctx).grant.scope; scope != config.Admin {
-			return nil, op.Errorf(Forbidden, "the %s token may not buy a channel", scope)
-		}
 		request.Buy = &node.Purchase{Peer: p.hub(b.NodeId), Token: b.Token, FeeLimit: ln.Msat(b.OpeningFeeLimitMsat), TrustUnconfirmed: b.TrustUnconfirmed}
 	}
 	return ask(ctx, p, s.node.CreateInvoice, request, func(i *op.Invoice) *pb.CreateInvoiceResponse {
@@ -41,7 +38,7 @@ func (s *service) QuoteChannel(ctx context.Context, r *pb.QuoteChannelRequest) (
 	p := s.parser()
 	request := &op.OrderChannel{Peer: p.hub(r.NodeId), Token: r.Token, Amount: ln.Msat(r.AmountMsat)}
 	return ask(ctx, p, s.node.OrderChannel, request, func(o *op.ChannelOrder) *pb.QuoteChannelResponse {
-		return &pb.QuoteChannelResponse{NodeId: o.Peer.String(), OpeningFeeMsat: int64(o.Fee)}
+		return &pb.QuoteChannelResponse{NodeId: o.Peer.String(), OpeningFeeMsat: int64(o.Fee), ReserveSat: int64(o.Reserve)}
 	})
 }
 
@@ -67,6 +64,11 @@ func (s *service) GetInvoice(ctx context.Context, r *pb.GetInvoiceRequest) (*pb.
 	} else if r.PaymentHash != "" {
 		p.fail("idempotency_key", "cannot be given together with payment_hash")
 	}
+	if r.CheckFinal {
+		return ask(ctx, p, s.node.CheckInvoice, request, func(i *node.CheckedInvoice) *pb.GetInvoiceResponse {
+			return &pb.GetInvoiceResponse{Invoice: invoiceView(i.Invoice), Final: i.Final}
+		})
+	}
 	invoice, err := ask(ctx, p, s.node.GetInvoice, request, invoiceView)
 	return &pb.GetInvoiceResponse{Invoice: invoice}, err
 }
@@ -77,7 +79,7 @@ func (*service) DecodeInvoice(_ context.Context, r *pb.DecodeInvoiceRequest) (*p
 		return nil, err
 	}
 	view := &pb.DecodeInvoiceResponse{
-		NodeId: inv.Payee.String(), PaymentHash: inv.Hash.String(), AmountMsat: int64(inv.Amount), Description: text(inv.Description),
+		NodeId: inv.Payee.String(), PaymentHash: inv.Hash.String(), AmountMsat: int64(inv.Amount), Description: destination.SafeText(inv.Description),
 		CreatedAt: timestamp(inv.Created), ExpiresAt: timestamp(inv.Expires()), Network: inv.Network, FinalExpiryDeltaBlocks: inv.FinalDelta,
 		RouteHints: each(inv.Hints, func(hops *[]ln.Hop) *pb.RouteHint { return &pb.RouteHint{Hops: each(*hops, hintView)} }),
 	}
@@ -90,7 +92,11 @@ func (*service) DecodeInvoice(_ context.Context, r *pb.DecodeInvoiceRequest) (*p
 func (s *service) QuotePayment(ctx context.Context, r *pb.QuotePaymentRequest) (*pb.QuotePaymentResponse, error) {
 	p := s.parser()
 	request := &node.PayInvoice{Invoice: r.Invoice, Amount: ln.Msat(r.AmountMsat), Channel: p.optionalChannel(ctx, r.Channel), TrustHub: r.TrustHub}
-	return ask(ctx, p, s.node.QuotePayment, request, func(q *op.PaymentQuote) *pb.QuotePaymentResponse {
+	quote := s.node.QuotePayment
+	if r.All {
+		quote = s.node.QuoteAll
+	}
+	return ask(ctx, p, quote, request, func(q *op.PaymentQuote) *pb.QuotePaymentResponse {
 		return &pb.QuotePaymentResponse{AmountMsat: int64(q.Amount), FeeMsat: int64(q.Fee), Parts: int32(q.Parts), Trampoline: q.Trampoline}
 	})
 }
@@ -127,14 +133,21 @@ func isZero(limit *int64) bool { return limit != nil && *limit == 0 }
 func mustSucceed[R any](pay method[R, op.Payment]) method[R, op.Payment] {
 	return func(ctx context.Context, request *R) (*op.Payment, error) {
 		payment, err := pay(ctx, request)
-		switch {
-		case err != nil || payment.Status == op.PaymentSucceeded:
-			return payment, err
-		case payment.Failure != nil:
-			return nil, payment.Failure
+		if err != nil {
+			return nil, err
 		}
-		return nil, op.Errorf(NoAnswer, "payment %s is %s", payment.Hash, payment.Status)
+		return payment, unlessSucceeded(payment)
 	}
+}
+
+func unlessSucceeded(payment *op.Payment) error {
+	switch {
+	case payment.Status == op.PaymentSucceeded:
+		return nil
+	case payment.Failure != nil:
+		return payment.Failure
+	}
+	return op.Errorf(NoAnswer, "payment %s is %s", payment.Hash, payment.Status)
 }
 
 func (s *service) GetPayment(ctx context.Context, r *pb.GetPaymentRequest) (*pb.GetPaymentResponse, error) {

@@ -4,8 +4,8 @@ import (
 	"context"
 	"math"
 
-	"harborlane.example/spliced/internal/ln"
-	"harborlane.example/spliced/internal/op"
+	"harborlane.example/spliced/internal/base/ln"
+	"harborlane.example/spliced/internal/contract/op"
 	pb "harborlane.example/spliced/proto/spliced/v1"
 )
 
@@ -37,4 +37,13 @@ func announcedView(a *op.ChannelAnnounced) *pb.Announced {
 	return &pb.Announced{
 		Channel: a.Channel.String(), NodeId: a.Peer.String(), ShortChannelId: a.ShortID.String(), Policy: policyView(a.Policy), Disabled: a.Disabled,
 	}
+}
+
+func (s *service) ReloadPrices(ctx context.Context, _ *pb.ReloadPricesRequest) (*pb.ReloadPricesResponse, error) {
+	prices, err := s.node.ReloadPrices(ctx)
+	if err != nil {
+		return nil, err
+	}
+	view := func(p op.Price) *pb.Price { return &pb.Price{BaseMsat: int64(p.Base), Ppm: p.PPM} }
+	return &pb.ReloadPricesResponse{Forwarding: view(prices.Forwarding), Trampoline: view(prices.Trampoline), Liquidity: view(prices.Liquidity)}, nil
 }

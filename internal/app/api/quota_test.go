@@ -19,8 +19,8 @@ import (
 
 	"harborlane.example/spliced/internal/app/config"
 	"harborlane.example/spliced/internal/app/node"
+	"harborlane.example/spliced/internal/bolt/keys"
 	"harborlane.example/spliced/internal/cluster/replica"
-	"harborlane.example/spliced/internal/keys"
 	"harborlane.example/spliced/internal/lab/simchain"
 	pb "harborlane.example/spliced/proto/spliced/v1"
 )

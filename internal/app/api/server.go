@@ -19,7 +19,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"harborlane.example/spliced/internal/app/node"
-	"harborlane.example/spliced/internal/op"
+	"harborlane.example/spliced/internal/contract/op"
 	"harborlane.example/spliced/internal/sys/descriptors"
 	"harborlane.example/spliced/proto/spliced/v1/splicedv1connect"
 )
@@ -43,7 +43,7 @@ const (
 type service struct {
 	node    *node.Node
 	issuers []issuer
-	// local says that the admin token was made up for this run.
+	// local says that the node runs inside an app, so the admin token was made up for this run.
 	local bool
 }
 
@@ -136,12 +136,22 @@ func (g *guard) call(ctx context.Context, request connect.AnyRequest, next conne
 		return nil, err
 	}
 	record := audited(v, g.node, method, request.Any().(proto.Message))
-	if record == nil {
-		return next(ctx, request)
-	}
-	err = record.begin(ctx, named)
+	err = checkAdminOnly(v.grant.scope, request.Any().(proto.Message))
 	if err == nil {
-		response, err = next(ctx, request)
+		ctx, err = ownKey(ctx, g.node, keyOwner(v.grant.scope, named), request.Any().(proto.Message))
+	}
+	if err == nil {
+		response, err = inHistory(ctx, g.node, request.Any(), func(ctx context.Context) (connect.AnyResponse, error) {
+			if record != nil {
+				if err := record.begin(ctx, named); err != nil {
+					return nil, err
+				}
+			}
+			return next(ctx, request)
+		})
+	}
+	if record == nil {
+		return response, err
 	}
 	if failure := g.explain(request.Spec().Procedure, err); failure != nil {
 		record.end(ctx, nil, failure, g.log)

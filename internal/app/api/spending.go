@@ -11,9 +11,9 @@ import (
 	"google.golang.org/protobuf/reflect/protoreflect"
 
 	"harborlane.example/spliced/internal/app/node"
-	"harborlane.example/spliced/internal/htlcswitch"
-	"harborlane.example/spliced/internal/ln"
-	"harborlane.example/spliced/internal/op"
+	"harborlane.example/spliced/internal/base/ln"
+	"harborlane.example/spliced/internal/contract/op"
+	"harborlane.example/spliced/internal/protocol/payments"
 	pb "harborlane.example/spliced/proto/spliced/v1"
 )
 
@@ -27,18 +27,19 @@ type spending struct {
 
 var spendings = map[protoreflect.Name]spending{
 	"PayInvoiceRequest":   {"invoice amount_msat fee_limit_msat channel trust_hub", ""},
+	"PayOfferRequest":     {"offer amount_msat max_amount_msat quantity note fee_limit_msat channel", ""},
 	"KeysendRequest":      {"node_id amount_msat fee_limit_msat channel hints", ""},
-	"WithdrawRequest":     {"address amount_sat fee_limit_sat", "all fee_rate_sat_per_vbyte"}, // The node would pay to bump a low rate.
+	"WithdrawRequest":     {"address amount_sat fee_limit_sat description", "all fee_rate_sat_per_vbyte"}, // The node would pay to bump a low rate.
 	"OpenChannelsRequest": {"channels fee_limit_sat", "fee_rate_sat_per_vbyte all"},
 	"SpliceInRequest":     {"channel amount_sat fee_limit_sat fee_rate_sat_per_vbyte mode", "all"},
-	"SpliceOutRequest":    {"channel amount_sat fee_limit_sat fee_rate_sat_per_vbyte mode address", "all"},
+	"SpliceOutRequest":    {"channel amount_sat fee_limit_sat fee_rate_sat_per_vbyte mode address description", "all"},
 	"BuyInboundRequest":   {"channel amount_sat fee_limit_sat price_limit_sat token", ""},
 
-	"PayLightningAddressRequest": {"address amount_msat fee_limit_msat channel", ""},
+	"PayLightningAddressRequest": {"address amount_msat fee_limit_msat channel comment", ""},
 }
 
 func (s spending) allows(field protoreflect.Name) bool {
-	return field == "idempotency_key" || field == "attempt_token" || slices.Contains(strings.Fields(s.allowed), string(field))
+	return slices.Contains(strings.Fields("idempotency_key attempt_token key_owner history "+s.allowed), string(field))
 }
 
 // chargeFor returns what a limited token's call is charged under, and the most that it can cost.
@@ -50,8 +51,12 @@ func chargeFor(token string, request proto.Message) (id []byte, most ln.Msat, er
 		}
 	}
 	c, err := worstCase(request)
-	sum := sha256.Sum256(fmt.Appendf(nil, "%s %s %d %s", token, name, c.amount, c.once))
-	return sum[:], c.amount + c.feeLimit, err
+	return chargeID(token, request, c), c.amount + c.feeLimit, err
+}
+
+func chargeID(token string, request proto.Message, c cost) []byte {
+	sum := sha256.Sum256(fmt.Appendf(nil, "%s %s %d %s", token, request.ProtoReflect().Descriptor().Name(), c.amount, c.once))
+	return sum[:]
 }
 
 // cost bounds what a request can spend. The node carries out at most one of the requests that have the same once.
@@ -73,6 +78,9 @@ func worstCase(request proto.Message) (cost, error) {
 		return paymentCost(r.IdempotencyKey, r.AmountMsat, r.FeeLimitMsat), nil
 	case *pb.PayLightningAddressRequest:
 		return paymentCost(r.IdempotencyKey, r.AmountMsat, r.FeeLimitMsat), nil
+	case *pb.PayOfferRequest:
+		_, most, err := offerTerms(r).Check()
+		return paymentCost(r.IdempotencyKey, int64(most), r.FeeLimitMsat), err
 	case *pb.WithdrawRequest:
 		r.FeeLimitSat = chainFeeLimit(r.FeeLimitSat, r.AmountSat)
 		return cost{r.IdempotencyKey, inMsat(r.AmountSat), inMsat(r.FeeLimitSat)}, nil
@@ -125,7 +133,7 @@ func inMsat(sat int64) ln.Msat { return within(sat, ln.MaxMoney).Msat() }
 func paymentCost(once string, amount int64, feeLimit *int64) cost {
 	sent := within(amount, ln.MaxMoney.Msat())
 	if feeLimit == nil {
-		return cost{once, sent, htlcswitch.DefaultFeeLimit(sent)}
+		return cost{once, sent, payments.DefaultFeeLimit(sent)}
 	}
 	return cost{once, sent, within(*feeLimit, ln.MaxMoney.Msat())}
 }

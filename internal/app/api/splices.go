@@ -6,8 +6,8 @@ import (
 	"strconv"
 
 	"harborlane.example/spliced/internal/app/node"
-	"harborlane.example/spliced/internal/ln"
-	"harborlane.example/spliced/internal/op"
+	"harborlane.example/spliced/internal/base/ln"
+	"harborlane.example/spliced/internal/contract/op"
 	pb "harborlane.example/spliced/proto/spliced/v1"
 )
 
@@ -24,6 +24,7 @@ type spliceRequest interface {
 
 var spliceModes = map[pb.SpliceMode]op.SpliceMode{
 	pb.SpliceMode_SPLICE_MODE_UNSPECIFIED: op.SpliceAuto,
+	pb.SpliceMode_SPLICE_MODE_SETTLEMENT:  op.SpliceAuto,
 	pb.SpliceMode_SPLICE_MODE_NOW:         op.SpliceNow,
 	pb.SpliceMode_SPLICE_MODE_JOIN:        op.SpliceJoin,
 }
@@ -38,6 +39,9 @@ func (p *parser) splice(ctx context.Context, r spliceRequest) *op.RequestSplice 
 	mode, ok := spliceModes[r.GetMode()]
 	if !ok {
 		p.fail("mode", "%d is not a mode", r.GetMode())
+	}
+	if mode == op.SpliceJoin && r.GetFeeRateSatPerVbyte() != 0 {
+		p.fail("fee_rate_sat_per_vbyte", "cannot be given with the mode join, in which the peer chooses the rate")
 	}
 	return &op.RequestSplice{
 		Key: r.GetIdempotencyKey(), Amount: ln.Sat(r.GetAmountSat()), FeeLimit: ln.Sat(r.GetFeeLimitSat()),
@@ -61,9 +65,12 @@ func (s *service) SpliceIn(ctx context.Context, r *pb.SpliceInRequest) (*pb.Spli
 	return &pb.SpliceInResponse{Splice: splice}, err
 }
 
-func (p *parser) spliceOut(ctx context.Context, r *pb.SpliceOutRequest) *op.RequestSplice {
+func (s *service) spliceOut(ctx context.Context, p *parser, r *pb.SpliceOutRequest) *op.RequestSplice {
 	request := p.splice(ctx, r)
-	request.Amount = -request.Amount
+	request.Amount, request.Description = -request.Amount, r.GetDescription()
+	if s.local && r.GetMode() == pb.SpliceMode_SPLICE_MODE_UNSPECIFIED { // An app's user is waiting, and a settlement would save little.
+		request.Mode = op.SpliceNow
+	}
 	if r.GetAddress() != "" {
 		request.Script = p.script(r.Address, r.AmountSat)
 	}
@@ -73,7 +80,7 @@ func (p *parser) spliceOut(ctx context.Context, r *pb.SpliceOutRequest) *op.Requ
 func (s *service) SpliceOut(ctx context.Context, r *pb.SpliceOutRequest) (*pb.SpliceOutResponse, error) {
 	p := s.parser()
 	p.key(r.IdempotencyKey)
-	splice, err := ask(ctx, p, s.node.RequestSplice, p.spliceOut(ctx, r), spliceView)
+	splice, err := ask(ctx, p, s.node.RequestSplice, s.spliceOut(ctx, p, r), spliceView)
 	return &pb.SpliceOutResponse{Splice: splice}, err
 }
 
@@ -93,7 +100,7 @@ func (s *service) QuoteSplice(ctx context.Context, r *pb.QuoteSpliceRequest) (*p
 	case *pb.QuoteSpliceRequest_SpliceIn:
 		request = p.splice(ctx, r.SpliceIn)
 	case *pb.QuoteSpliceRequest_SpliceOut:
-		request = p.spliceOut(ctx, r.SpliceOut)
+		request = s.spliceOut(ctx, p, r.SpliceOut)
 	default:
 		p.fail("splice_in", "is required, or else splice_out")
 	}

@@ -5,7 +5,7 @@ import (
 
 	"connectrpc.com/connect"
 
-	"harborlane.example/spliced/internal/op"
+	"harborlane.example/spliced/internal/contract/op"
 )
 
 // Stopped is for a call to a node that its app has to start again. It has a code of its own, since an app would retry an

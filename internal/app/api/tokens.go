@@ -10,8 +10,9 @@ import (
 	"google.golang.org/protobuf/reflect/protoreflect"
 
 	"harborlane.example/spliced/internal/app/config"
-	"harborlane.example/spliced/internal/ln"
-	"harborlane.example/spliced/internal/op"
+	"harborlane.example/spliced/internal/app/node"
+	"harborlane.example/spliced/internal/base/ln"
+	"harborlane.example/spliced/internal/contract/op"
 	pb "harborlane.example/spliced/proto/spliced/v1"
 )
 
@@ -29,21 +30,58 @@ func (s *service) CreateToken(ctx context.Context, r *pb.CreateTokenRequest) (*p
 		p.fail("name", "must be 1 to 64 lower-case letters, digits, hyphens or underscores, and begin with a letter or a digit")
 	case slices.Contains(config.Scopes, config.Scope(t.Name)) && t.Name != string(config.Metrics): // That one is never in the audit log.
 		p.fail("name", "is that of a built-in token")
+	}
+	p.terms(&t, r.Methods)
+	return ask(ctx, p, s.node.CreateToken, &op.CreateToken{Token: t}, func(t *op.Token) *pb.CreateTokenResponse {
+		return &pb.CreateTokenResponse{Token: s.tokenView(t), Secret: admin.secret(op.CheckToken{Name: t.Name, Nonce: t.Nonce})}
+	})
+}
+
+// MaxGrace is the longest that a secret outlasts its rotation.
+const MaxGrace = 7 * 24 * time.Hour
+
+func (s *service) RotateToken(ctx context.Context, r *pb.RotateTokenRequest) (*pb.RotateTokenResponse, error) {
+	stored, err := s.node.Token(ctx, strings.TrimSpace(r.Name))
+	if err != nil {
+		return nil, err
+	}
+	p, admin := s.parser(), issuer(visitOf(ctx).bearer)
+	rotation := &op.RotateToken{Token: *stored, Grace: time.Duration(r.GraceSeconds) * time.Second}
+	t, methods := &rotation.Token, stored.Methods
+	t.Issuer = admin.id()
+	if len(r.Methods) > 0 {
+		methods, t.DailyLimit, t.Unlimited = r.Methods, ln.Msat(r.DailyLimitMsat), r.Unlimited
+	}
+	if r.ExpiresAt != nil || r.NeverExpires {
+		t.Expires = p.time("expires_at", r.ExpiresAt)
+	}
+	switch {
+	case len(r.Methods) == 0 && (r.DailyLimitMsat != 0 || r.Unlimited):
+		p.fail("methods", "is required with a new limit")
+	case r.ExpiresAt != nil && r.NeverExpires:
+		p.fail("expires_at", "cannot be given together with never_expires")
+	case rotation.Grace > MaxGrace:
+		p.fail("grace_seconds", "must be at most %.0f", MaxGrace.Seconds())
+	}
+	p.terms(t, methods)
+	return ask(ctx, p, s.node.RotateToken, rotation, func(t *op.Token) *pb.RotateTokenResponse {
+		return &pb.RotateTokenResponse{Token: s.tokenView(t), Secret: admin.secret(op.CheckToken{Name: t.Name, Nonce: t.Nonce})}
+	})
+}
+
+// terms checks a token's limit and expiry, and gives it its methods.
+func (p *parser) terms(t *op.Token, methods []string) {
+	switch {
 	case t.Unlimited && t.DailyLimit != 0:
 		p.fail("daily_limit_msat", "cannot be given together with unlimited")
 	case t.ExpiredAt(time.Now()):
 		p.fail("expires_at", "has passed")
-	case len(r.Methods) == 0:
+	case len(methods) == 0:
 		p.fail("methods", "is required")
 	}
-	for _, method := range r.Methods {
-		t.Methods = append(t.Methods, p.grantable(strings.TrimSpace(method), &t))
-	}
-	slices.Sort(t.Methods)
-	t.Methods = slices.Compact(t.Methods)
-	return ask(ctx, p, s.node.CreateToken, &op.CreateToken{Token: t}, func(t *op.Token) *pb.CreateTokenResponse {
-		return &pb.CreateTokenResponse{Token: s.tokenView(t), Secret: admin.secret(op.CheckToken{Name: t.Name, Nonce: t.Nonce})}
-	})
+	granted := each(methods, func(method *string) string { return p.grantable(strings.TrimSpace(*method), t) })
+	slices.Sort(granted)
+	t.Methods = slices.Compact(granted)
 }
 
 // grantable checks that a token can be given a method, or a set of them.
@@ -68,8 +106,9 @@ func Methods() protoreflect.MethodDescriptors {
 }
 
 func (s *service) RevokeToken(ctx context.Context, r *pb.RevokeTokenRequest) (*pb.RevokeTokenResponse, error) {
-	t, err := ask(ctx, s.parser(), s.node.RevokeToken, &op.RevokeToken{Name: strings.TrimSpace(r.Name)}, s.tokenView)
-	return &pb.RevokeTokenResponse{Token: t}, err
+	return ask(ctx, s.parser(), s.node.RevokeToken, &op.RevokeToken{Name: strings.TrimSpace(r.Name)}, func(r *node.Revocation) *pb.RevokeTokenResponse {
+		return &pb.RevokeTokenResponse{Token: s.tokenView(r.Token), Cancelled: each(r.Cancelled, spliceView), Uncancelled: each(r.Uncancelled, spliceView)}
+	})
 }
 
 func (s *service) ListTokens(ctx context.Context, r *pb.ListTokensRequest) (*pb.ListTokensResponse, error) {

@@ -15,8 +15,8 @@ import (
 	"harborlane.example/spliced/internal/app/config"
 	"harborlane.example/spliced/internal/app/node"
 	"harborlane.example/spliced/internal/cluster/replica"
-	"harborlane.example/spliced/internal/groups/group"
-	"harborlane.example/spliced/internal/op"
+	"harborlane.example/spliced/internal/contract/group"
+	"harborlane.example/spliced/internal/contract/op"
 	pb "harborlane.example/spliced/proto/spliced/v1"
 )
 
@@ -136,4 +136,25 @@ func TestOnlyNamedTokensNeedTheControlGroup(t *testing.T) {
 	require.Equal(t, "no_answer", Detail(err).GetCode())
 	_, err = admin.CancelInvoice(t.Context(), request)
 	require.NoError(t, err)
+}
+
+func TestARefusalNamesTheFieldThatIsAtFault(t *testing.T) {
+	_, n := startHub(t)
+	url := serveWith(t, n, token)
+	admin, methods := NewClient(url, token, nil), []string{"CreateInvoice", "NewAddress", "OpenChannels"}
+	limited, err := admin.CreateToken(t.Context(), &pb.CreateTokenRequest{Name: "limited", Methods: methods, DailyLimitMsat: 1e9})
+	require.NoError(t, err)
+	for _, secret := range []string{limited.Secret, unlimitedToken(t, admin, "unlimited", methods...)} {
+		for _, c := range []struct{ method, body, field string }{
+			{"CreateInvoice", `{"amount_msat":1000,"buy_channel":{}}`, "buy_channel"},
+			{"NewAddress", `{"swap_in":true}`, "swap_in"},
+			{"OpenChannels", `{"channels":[{},{"push_msat":1}]}`, "channels[1].push_msat"},
+			{"OpenChannels", `{"fee_rate_sat_per_vbyte":2}`, "fee_rate_sat_per_vbyte"},
+			{"OpenChannels", `{"all":true}`, "all"},
+		} {
+			status, _, answer := post(t, url, "Bearer "+secret, c.method, c.body)
+			require.Equal(t, http.StatusForbidden, status)
+			require.Equal(t, c.field, answer["details"].([]any)[0].(map[string]any)["debug"].(map[string]any)["field"])
+		}
+	}
 }

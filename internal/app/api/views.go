@@ -9,9 +9,9 @@ import (
 	"google.golang.org/protobuf/reflect/protoreflect"
 	"google.golang.org/protobuf/types/known/timestamppb"
 
+	"harborlane.example/spliced/internal/base/ln"
 	"harborlane.example/spliced/internal/chain"
-	"harborlane.example/spliced/internal/ln"
-	"harborlane.example/spliced/internal/op"
+	"harborlane.example/spliced/internal/contract/op"
 	pb "harborlane.example/spliced/proto/spliced/v1"
 )
 
@@ -84,7 +84,7 @@ func walletView(w *op.Wallet, incoming []chain.Incoming) *pb.WalletBalance {
 	}
 	return &pb.WalletBalance{
 		SpendableSat: int64(w.Spendable), PendingSat: int64(w.Pending), ReservedSat: int64(w.Reserved), AnchorReserveSat: int64(w.AnchorReserve),
-		IncomingSat: int64(unconfirmed),
+		IncomingSat: int64(unconfirmed), SwapInWaitingSat: int64(w.SwapInWaiting), SwapInReason: text(w.SwapInReason),
 	}
 }
 
@@ -114,6 +114,7 @@ func channelView(c *op.Channel) *pb.Channel {
 		ClosingTxid: txid(c.ClosingTx), CloseReason: text(c.CloseReason), RecoveringSat: int64(c.Recovering), Alarm: text(c.Alarm),
 		NextSettlementAt: timestamp(c.NextSettlement), Needed: c.Needed, QueuedSat: int64(c.Queued),
 		Unconfirmed: c.Unconfirmed, OwedMsat: int64(c.Owed), Routing: routingView(c.Routing), Activity: activityView(&c.Activity),
+		Guard: status[pb.GuardStatus](c.Guard), ReserveSat: int64(c.Reserve),
 	}
 	if c.Hint.Channel != 0 {
 		view.Hint = hintView(&c.Hint)
@@ -138,29 +139,36 @@ func candidateView(c *op.Candidate) *pb.Candidate {
 }
 
 func invoiceView(i *op.Invoice) *pb.Invoice {
+	opening, fallback := i.OpeningFee, ln.Msat(0)
+	if i.Fallback && i.FeeKept == 0 {
+		opening, fallback = 0, i.OpeningFee
+	} else if i.Fallback {
+		opening = i.FeeKept
+	}
 	return &pb.Invoice{
 		Text: i.Text, PaymentHash: i.Hash.String(), Status: status[pb.InvoiceStatus](i.Status),
 		AmountMsat: int64(i.Amount), ReceivedMsat: int64(i.Received), ReversedMsat: int64(i.Reversed), Description: text(i.Description),
-		Keysend: i.Keysend, CreatedAt: timestamp(i.Created), ExpiresAt: timestamp(i.Expires), OpeningFeeMsat: int64(i.OpeningFee),
-		IdempotencyKey: text(i.Key), ExternalId: text(i.ExternalID), PaidAt: timestamp(i.Paid),
+		Keysend: i.Keysend, CreatedAt: timestamp(i.Created), ExpiresAt: timestamp(i.Expires), OpeningFeeMsat: int64(opening),
+		FallbackFeeMsat: int64(fallback), IdempotencyKey: keyView(i.Key), KeyOwner: keyOwnerView(i.Key), ExternalId: text(i.ExternalID), PaidAt: timestamp(i.Paid),
 	}
 }
 
 func paymentView(p *op.Payment) *pb.Payment {
 	view := &pb.Payment{
-		IdempotencyKey: text(p.Key), PaymentHash: p.Hash.String(), NodeId: p.Payee.String(),
+		IdempotencyKey: keyView(p.Key), KeyOwner: keyOwnerView(p.Key), PaymentHash: p.Hash.String(), NodeId: p.Payee.String(),
 		Status: status[pb.PaymentStatus](p.Status), AmountMsat: int64(p.Amount), FeeMsat: int64(p.Fee),
 		Failure: errorMessage(p.Failure), Attempts: int32(p.Attempts), CreatedAt: timestamp(p.Created),
 	}
 	if p.Status == op.PaymentSucceeded {
 		view.Preimage, view.Parts = hex.EncodeToString(p.Preimage[:]), int32(max(1, p.Parts))
+		view.DeliveredMsat = int64(p.Amount - p.Undelivered)
 	}
 	return view
 }
 
 func spliceView(s *op.Splice) *pb.Splice {
 	return &pb.Splice{
-		IdempotencyKey: text(s.Key), Channel: s.Channel.String(), Status: status[pb.SpliceStatus](s.Status),
+		IdempotencyKey: keyView(s.Key), KeyOwner: keyOwnerView(s.Key), Channel: s.Channel.String(), Status: status[pb.SpliceStatus](s.Status),
 		AmountSat: int64(s.Amount), FeeLimitSat: int64(s.FeeLimit), FeeSat: int64(s.Fee), Txid: txid(s.TxID),
 		Reason: text(s.Reason), CreatedAt: timestamp(s.Created), InboundSat: int64(s.Inbound),
 	}

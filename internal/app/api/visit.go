@@ -15,7 +15,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"harborlane.example/spliced/internal/app/node"
-	"harborlane.example/spliced/internal/op"
+	"harborlane.example/spliced/internal/contract/op"
 )
 
 const (
@@ -89,6 +89,7 @@ func (f *front) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	}
 	if v.admitted {
 		defer v.tab.Settle(v.release)
+		growStack(0)
 	} else {
 		defer overflow.enter(conn, size)()
 	}

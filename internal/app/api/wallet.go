@@ -7,18 +7,14 @@ import (
 	"github.com/btcsuite/btcd/chainhash/v2"
 	"github.com/btcsuite/btcd/txscript/v2"
 
-	"harborlane.example/spliced/internal/app/config"
+	"harborlane.example/spliced/internal/base/ln"
 	"harborlane.example/spliced/internal/chain"
-	"harborlane.example/spliced/internal/ln"
-	"harborlane.example/spliced/internal/op"
+	"harborlane.example/spliced/internal/contract/op"
 	pb "harborlane.example/spliced/proto/spliced/v1"
 )
 
 func (s *service) NewAddress(ctx context.Context, r *pb.NewAddressRequest) (*pb.NewAddressResponse, error) {
-	if r.SwapIn && visitOf(ctx).grant.scope != config.Admin {
-		return nil, op.Errorf(Forbidden, "only the admin token may make a swap-in address, since the node pays fees for its deposits")
-	}
-	answer, err := s.node.NewAddress(ctx, &op.NewAddress{SwapIn: r.SwapIn})
+	answer, err := s.node.NewAddress(ctx, &op.NewAddress{SwapIn: r.SwapIn, Current: r.Current})
 	if err != nil {
 		return nil, err
 	}
@@ -52,10 +48,10 @@ func (s *service) Withdraw(ctx context.Context, r *pb.WithdrawRequest) (*pb.With
 	p := s.parser()
 	request := &op.Withdraw{
 		Key: p.key(r.IdempotencyKey), Script: p.script(r.Address, r.AmountSat), Amount: ln.Sat(r.AmountSat), FeeRate: p.feeRate(r.FeeRateSatPerVbyte),
-		All: r.All, FeeLimit: ln.Sat(r.FeeLimitSat),
+		All: r.All, FeeLimit: ln.Sat(r.FeeLimitSat), Description: r.Description,
 	}
 	return ask(ctx, p, s.node.Withdraw, request, func(w *op.Withdrawn) *pb.WithdrawResponse {
-		return &pb.WithdrawResponse{Txid: w.TxID.String(), FeeSat: int64(w.Fee), AmountSat: int64(w.Amount), Warning: s.warning(ctx, w.TxID)}
+		return &pb.WithdrawResponse{Txid: w.TxID.String(), FeeSat: int64(w.Fee), AmountSat: int64(w.Amount), LeftOutSat: int64(w.LeftOut), Warning: s.warning(ctx, w.TxID)}
 	})
 }
 
@@ -81,7 +77,7 @@ func (s *service) BumpTransaction(ctx context.Context, r *pb.BumpTransactionRequ
 
 // warning does not wait for a chain server that is known to be out of reach.
 func (s *service) warning(ctx context.Context, id chainhash.Hash) string {
-	if s.node.Sight().Blind != "" {
+	if s.node.Sight().ChainUnsynced != "" {
 		return ""
 	}
 	return refusalView(s.node.Refusal(ctx, id))

@@ -12,8 +12,7 @@ import (
 
 	"harborlane.example/spliced/internal/app/config"
 	"harborlane.example/spliced/internal/app/node"
-	"harborlane.example/spliced/internal/format"
-	"harborlane.example/spliced/internal/op"
+	"harborlane.example/spliced/internal/contract/op"
 	pb "harborlane.example/spliced/proto/spliced/v1"
 )
 
@@ -28,7 +27,7 @@ func (s *service) CreateWebhook(ctx context.Context, r *pb.CreateWebhookRequest)
 	if !tokenName.MatchString(w.Name) {
 		p.fail("name", "must be 1 to 64 lower-case letters, digits, hyphens and underscores")
 	}
-	if !s.local && format.Active() >= 8 {
+	if !s.local {
 		w.Issuer = issuer(visitOf(ctx).bearer).id()
 	}
 	return ask(ctx, p, s.node.CreateWebhook, w, func(w *op.Webhook) *pb.CreateWebhookResponse {

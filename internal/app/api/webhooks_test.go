@@ -9,7 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"harborlane.example/spliced/internal/op"
+	"harborlane.example/spliced/internal/contract/op"
 	pb "harborlane.example/spliced/proto/spliced/v1"
 )
 

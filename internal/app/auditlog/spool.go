@@ -16,8 +16,8 @@ import (
 	"sync/atomic"
 	"time"
 
-	"harborlane.example/spliced/internal/codec"
-	"harborlane.example/spliced/internal/op"
+	"harborlane.example/spliced/internal/base/codec"
+	"harborlane.example/spliced/internal/contract/op"
 )
 
 const (

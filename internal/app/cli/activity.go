@@ -30,8 +30,8 @@ func parseAge(text string) (time.Duration, error) {
 	return 0, errors.New("must be like 30d or 12h")
 }
 
-func addIdleFlag(c *cobra.Command, since **timestamppb.Timestamp) {
-	c.Flags().Func("idle", "only open ones with no settled payment or splice for this `long`, such as 30d", func(text string) error {
+func addIdleFlag(c *cobra.Command, since **timestamppb.Timestamp, usage string) {
+	c.Flags().Func("idle", usage, func(text string) error {
 		age, err := parseAge(text)
 		*since = timestamppb.New(time.Now().Add(-age))
 		return err

@@ -18,6 +18,10 @@ func (troubledNode) ListChannels(context.Context, *pb.ListChannelsRequest) (*pb.
 	return &pb.ListChannelsResponse{Channels: []*pb.Channel{{Alias: "1x1x1"}, {Alias: "1x1x2", Alarm: "needs a coin"}}}, nil
 }
 
+func (troubledNode) GetInfo(context.Context, *pb.GetInfoRequest) (*pb.GetInfoResponse, error) {
+	return &pb.GetInfoResponse{}, nil
+}
+
 func (troubledNode) Withdraw(context.Context, *pb.WithdrawRequest) (*pb.WithdrawResponse, error) {
 	return &pb.WithdrawResponse{Warning: "was refused"}, nil
 }

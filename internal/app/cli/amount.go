@@ -7,8 +7,8 @@ import (
 	"regexp"
 	"strings"
 
-	"harborlane.example/spliced/internal/ln"
-	"harborlane.example/spliced/internal/op"
+	"harborlane.example/spliced/internal/base/ln"
+	"harborlane.example/spliced/internal/contract/op"
 )
 
 var (

@@ -11,10 +11,10 @@ import (
 	"github.com/spf13/cobra"
 
 	"harborlane.example/spliced/internal/app/config"
-	"harborlane.example/spliced/internal/backup"
+	"harborlane.example/spliced/internal/bolt/keys"
+	"harborlane.example/spliced/internal/cluster/backup"
 	"harborlane.example/spliced/internal/cluster/replica"
-	"harborlane.example/spliced/internal/keys"
-	"harborlane.example/spliced/internal/op"
+	"harborlane.example/spliced/internal/contract/op"
 	pb "harborlane.example/spliced/proto/spliced/v1"
 )
 

@@ -8,7 +8,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"harborlane.example/spliced/internal/app/api"
-	"harborlane.example/spliced/internal/op"
+	"harborlane.example/spliced/internal/contract/op"
 	pb "harborlane.example/spliced/proto/spliced/v1"
 )
 
@@ -96,7 +96,7 @@ func (a *app) channelsCommand() *cobra.Command {
 	c := command("channels", "List channels, with their candidates and alarms")
 	request := &pb.ListChannelsRequest{}
 	c.Flags().StringVar(&request.NodeId, "peer", "", "only those with this `node-id`")
-	addIdleFlag(c, &request.IdleSince)
+	addIdleFlag(c, &request.IdleSince, "only open ones with no settled payment or splice for this `long`, such as 30d")
 	minLocal := c.Flags().String("min-local", "", "only open ones in which this node has at least this `amount`")
 	activity := c.Flags().Bool("activity", false, "show each channel's age, last visit, volume and fees, as --idle does")
 	return remote(a, c,
@@ -118,6 +118,8 @@ func (a *app) channelsCommand() *cobra.Command {
 					msat(c.SpendableMsat), msat(c.ReceivableMsat), change(c.PendingSat)}
 			})
 			showCandidates(p, r.Channels...)
+			warded := slices.DeleteFunc(slices.Clone(r.Channels), func(c *pb.Channel) bool { return guardState(c) == "" })
+			table(p, warded, "", []any{"CHANNEL", "WATCHTOWER"}, func(c *pb.Channel) []any { return []any{c.Alias, guardState(c)} })
 			alarmed := slices.DeleteFunc(slices.Clone(r.Channels), func(c *pb.Channel) bool { return c.Alarm == "" })
 			table(p, alarmed, "", []any{"CHANNEL", "ALARM"}, func(c *pb.Channel) []any { return []any{c.Alias, c.Alarm} })
 		})
@@ -132,6 +134,16 @@ func channelState(c *pb.Channel) string {
 		return state + ", offline"
 	}
 	return state
+}
+
+// guardState is empty on a node with no tower.
+func guardState(c *pb.Channel) string {
+	return map[pb.GuardStatus]string{
+		pb.GuardStatus_GUARD_STATUS_AWAITS_PEER:   "not guarded: the peer's commitments have no branch for a tower",
+		pb.GuardStatus_GUARD_STATUS_AWAITS_SPLICE: "not guarded until the next splice locks",
+		pb.GuardStatus_GUARD_STATUS_AWAITS_TOWER:  "waiting for the tower",
+		pb.GuardStatus_GUARD_STATUS_GUARDED:       "guarded",
+	}[c.Guard]
 }
 
 func showCandidates(p *page, channels ...*pb.Channel) {
@@ -175,6 +187,7 @@ func showChannel[A interface{ GetChannel() *pb.Channel }](p *page, answer A) {
 	p.field("Channel id", c.ChannelId)
 	p.field("Peer", c.NodeId)
 	p.field("Status", channelState(c))
+	p.field("Watchtower", guardState(c))
 	p.field("Opened by us", c.Opener)
 	p.field("Funding", c.FundingOutpoint)
 	p.field("Capacity", sat(c.CapacitySat))
@@ -208,11 +221,11 @@ func showChannel[A interface{ GetChannel() *pb.Channel }](p *page, answer A) {
 }
 
 func (a *app) closeCommand() *cobra.Command {
-	c := command("close CHANNEL", "Begin to close a channel")
+	c := command("close CHANNEL [ADDRESS]", "Begin to close a channel, to the wallet or to an address")
 	force := c.Flags().Bool("force", false, "publish our commitment without the peer; it costs more, and our money waits out a delay")
 	risk := c.Flags().Bool("accept-risk", false, "with --force, publish even if this disk may be a stale backup; if the commitment is revoked, the peer takes the whole channel")
 	return remote(a, c,
 		func(ctx context.Context, node api.Client, args []string) (*pb.CloseChannelResponse, error) {
-			return node.CloseChannel(ctx, &pb.CloseChannelRequest{Channel: args[0], Force: *force, AcceptRisk: *risk})
+			return node.CloseChannel(ctx, &pb.CloseChannelRequest{Channel: args[0], Address: optional(args[1:]), Force: *force, AcceptRisk: *risk})
 		}, showChannel)
 }

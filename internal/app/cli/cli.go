@@ -18,7 +18,7 @@ import (
 	"harborlane.example/spliced/internal/app/api"
 	"harborlane.example/spliced/internal/app/config"
 	"harborlane.example/spliced/internal/app/release"
-	"harborlane.example/spliced/internal/op"
+	"harborlane.example/spliced/internal/contract/op"
 	pb "harborlane.example/spliced/proto/spliced/v1"
 )
 
@@ -45,6 +45,12 @@ type app struct {
 	key string
 	// keyGiven says that the user chose it, so that an earlier command may have had it too.
 	keyGiven bool
+	// keyOwner names the token whose key it is, if that is not the caller's.
+	keyOwner string
+	// history is the node's as of the key's first use, if that is known.
+	history string
+	// wantsHistory says that the command has made its key, and has yet to ask for that.
+	wantsHistory bool
 }
 
 // Main runs one command line and returns its exit status.
@@ -100,13 +106,13 @@ func (a *app) root() *cobra.Command {
 		title    string
 		commands []*cobra.Command
 	}{
-		{"Node:", []*cobra.Command{a.initCommand(), a.runCommand(), a.seedCommand(), a.tokenCommand(), a.auditCommand(), a.pageCommand(), a.infoCommand(), a.clusterCommand(), a.backupCommand(), a.recoverCommand(), a.balanceCommand(), a.eventsCommand(), a.webhookCommand(), a.messageCommand(), a.exportCommand()}},
+		{"Node:", []*cobra.Command{a.initCommand(), a.runCommand(), a.reloadCommand(), a.seedCommand(), a.tokenCommand(), a.auditCommand(), a.pageCommand(), a.lnurlServerCommand(), a.infoCommand(), a.clusterCommand(), a.backupCommand(), a.recoverCommand(), a.vaultCommand(), a.balanceCommand(), a.historyCommand(), a.eventsCommand(), a.webhookCommand(), a.messageCommand(), a.exportCommand(), a.reportCommand()}},
 		{"On chain:", []*cobra.Command{a.addressCommand(), a.walletCommand(), a.descriptorsCommand(), a.transactionsCommand(), a.withdrawCommand(), a.bumpCommand()}},
 		{"Channels:", []*cobra.Command{
 			a.connectCommand(), a.disconnectCommand(), a.peersCommand(), a.openCommand(), a.channelsCommand(),
 			a.channelCommand(), a.policyCommand(), a.closeCommand(), a.spliceCommand(), a.settlementCommand(),
 		}},
-		{"Payments:", []*cobra.Command{a.invoiceCommand(), a.destinationCommand(), a.resolveCommand(), a.quoteCommand(), a.payCommand(), a.hintCommand(), a.keysendCommand(), a.paymentCommand(), a.paymentsCommand(), a.forwardsCommand(), a.graphCommand(), a.pruneCommand()}},
+		{"Payments:", []*cobra.Command{a.invoiceCommand(), a.offerCommand(), a.receivingCommand(), a.destinationCommand(), a.resolveCommand(), a.redeemCommand(), a.quoteCommand(), a.payCommand(), a.hintCommand(), a.keysendCommand(), a.paymentCommand(), a.paymentsCommand(), a.forwardsCommand(), a.graphCommand(), a.pruneCommand()}},
 	} {
 		root.AddGroup(&cobra.Group{ID: section.title, Title: section.title})
 		for _, c := range section.commands {

@@ -14,8 +14,8 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"harborlane.example/spliced/internal/app/config"
-	"harborlane.example/spliced/internal/ln"
-	"harborlane.example/spliced/internal/op"
+	"harborlane.example/spliced/internal/base/ln"
+	"harborlane.example/spliced/internal/contract/op"
 	pb "harborlane.example/spliced/proto/spliced/v1"
 )
 

@@ -12,7 +12,7 @@ import (
 
 	"harborlane.example/spliced/internal/app/api"
 	"harborlane.example/spliced/internal/app/config"
-	"harborlane.example/spliced/internal/op"
+	"harborlane.example/spliced/internal/contract/op"
 	pb "harborlane.example/spliced/proto/spliced/v1"
 )
 
@@ -128,7 +128,8 @@ func machineState(m *pb.Machine) string {
 type joiner struct {
 	dir config.Dir
 	config.Machine
-	api string
+	api      string
+	tlsHosts []string
 	// founders has the directories that were made for a hub of one machine.
 	founders []config.Dir
 }
@@ -155,7 +156,8 @@ func (a *app) clusterAddCommand() *cobra.Command {
 	c.Flags().StringVar(&j.Mesh, "mesh", "", "its `address` for the other machines")
 	c.Flags().StringVar(&j.Peer, "listen", "", "its `address` for peers")
 	c.Flags().StringVar(&j.Zone, "zone", "", "its `zone`, if the other machines have them")
-	c.Flags().StringVar(&j.api, "api", "", fmt.Sprintf("its API's loopback `address` (default 127.0.0.1, at port %d plus its number)", firstAPIPort))
+	c.Flags().StringVar(&j.api, "api", "", fmt.Sprintf("its API's `address` (default 127.0.0.1, at port %d plus its number)", firstAPIPort))
+	c.Flags().StringSliceVar(&j.tlsHosts, "tls-host", nil, "another `host` for its certificate, besides the DNS names in this machine's")
 	return c
 }
 
@@ -172,6 +174,11 @@ func (a *app) addMachine(ctx context.Context, node api.Client, j *joiner) (*pb.A
 	if err := cmp.Or(j.dir.CheckUnused(), cfgErr, seedErr, tokenErr); err != nil {
 		return nil, err
 	}
+	names, err := here.TLSNames(cfg.API)
+	if err := cmp.Or(err, checkTLSHosts(j.tlsHosts)); err != nil {
+		return nil, err
+	}
+	j.tlsHosts = append(j.tlsHosts, names...)
 	secrets := config.Secrets{Seed: seed, Password: a.password, Token: tokens[0], OldTokens: tokens[1:]}
 	if cfg.Role == config.Hub && len(cfg.Cluster.Machines) == 0 {
 		return j.extendLoneHub(ctx, node, here, secrets)
@@ -181,9 +188,9 @@ func (a *app) addMachine(ctx context.Context, node api.Client, j *joiner) (*pb.A
 	}
 	if j.api != "" {
 		trial := *cfg
-		trial.API = (config.API{Listen: j.api})
+		trial.API = config.Secured(j.api, false)
 		if trial.Check() != nil {
-			return nil, op.BadField("--api", "must be a loopback address, as HOST:PORT")
+			return nil, op.BadField("--api", "must be an address, as HOST:PORT")
 		}
 	}
 	added, err := node.AddMachine(ctx, &pb.AddMachineRequest{MeshAddress: j.Mesh, Address: j.Peer, Zone: j.Zone})
@@ -200,7 +207,7 @@ func (a *app) addMachine(ctx context.Context, node api.Client, j *joiner) (*pb.A
 	if cfg, err = cfg.Joining(cluster, cmp.Or(j.api, loopback(firstAPIPort+cluster.Self))); err != nil {
 		return nil, err
 	}
-	return added, j.dir.Join(cfg, secrets)
+	return added, j.dir.Join(cfg, secrets, j.tlsHosts)
 }
 
 func (a *app) clusterDrainCommand() *cobra.Command {

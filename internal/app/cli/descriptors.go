@@ -9,7 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"harborlane.example/spliced/internal/app/config"
-	"harborlane.example/spliced/internal/keys"
+	"harborlane.example/spliced/internal/bolt/keys"
 )
 
 func (a *app) descriptorsCommand() *cobra.Command {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -33,7 +34,8 @@ func showForwards(p *page, r *pb.ListForwardsResponse) {
 		}
 		return channel + " " + short(peer)
 	}
-	none := fmt.Sprintf("No forwards were found. The history goes back to %s, and has none that are still in flight.", cell(r.KeptFrom))
+	showInFlight(p, r)
+	none := fmt.Sprintf("No forwards were found that have ended. The history goes back to %s.", cell(r.KeptFrom))
 	table(p, r.Forwards, none, []any{"ENDED", "STATUS", "AMOUNT", "FEE", "IN", "OUT", "PAYMENT HASH", "CAUSE"}, func(f *pb.Forward) []any {
 		cause := ""
 		if f.Cause != "" {
@@ -52,4 +54,25 @@ func showForwards(p *page, r *pb.ListForwardsResponse) {
 		p.row(fmt.Sprintf("Machine %d did not answer, and may have them.", machine))
 	}
 	showMore(p, r)
+}
+
+func showInFlight(p *page, r *pb.ListForwardsResponse) {
+	if len(r.InFlight) > 0 {
+		table(p, r.InFlight, "", []any{"IN FLIGHT FOR", "STATUS", "AMOUNT", "EXPIRY", "CHANNEL", "PEER", "ONLINE", "PAYMENT HASH"}, func(h *pb.Htlc) []any {
+			lasted, direction := "", "to "
+			if h.Since != nil {
+				lasted = max(0, time.Since(h.Since.AsTime())).Truncate(time.Second).String()
+			}
+			if h.Older {
+				lasted = "over " + lasted
+			}
+			if h.Incoming {
+				direction = "from "
+			}
+			return []any{lasted, h.Status, msat(h.AmountMsat), h.ExpiryHeight, h.Channel, direction + short(h.NodeId), h.Online, h.PaymentHash}
+		})
+	}
+	if r.InFlightIncomplete {
+		p.row("Incomplete: some HTLCs that are in flight may be missing.")
+	}
 }

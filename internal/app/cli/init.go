@@ -8,6 +8,7 @@ import (
 	"net"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -15,9 +16,10 @@ import (
 
 	"harborlane.example/spliced/internal/app/config"
 	"harborlane.example/spliced/internal/app/machine"
+	"harborlane.example/spliced/internal/app/node"
+	"harborlane.example/spliced/internal/bolt/keys"
 	"harborlane.example/spliced/internal/chain/consensus"
-	"harborlane.example/spliced/internal/keys"
-	"harborlane.example/spliced/internal/op"
+	"harborlane.example/spliced/internal/contract/op"
 )
 
 // The first ports of a new node. Machines that share a host take the ones that follow.
@@ -36,7 +38,7 @@ type plan struct {
 	zones              []string
 	shards             int
 	api, listen, mesh  []string
-	tlsHosts           []string
+	tlsHosts, announce []string
 	chain              config.Chain
 	passwordFile       string
 	settleEvery        string
@@ -45,6 +47,9 @@ type plan struct {
 	fromBackup         string
 	network, challenge string
 	encrypt, plain     bool
+	fromVault          bool
+	ifOpen             string
+	vault, tower       keeperFlags
 }
 
 func (a *app) initCommand() *cobra.Command {
@@ -59,13 +64,14 @@ func (a *app) initCommand() *cobra.Command {
 	flags.StringVar(&p.challenge, "signet-challenge", "", "the challenge of a custom signet, in `hex`")
 	flags.BoolVar(&p.hub, "hub", false, "make a hub, which coordinates settlements, instead of a phone")
 	flags.IntVar(&p.machines, "machines", 1, "how many machines run the node: 1, or at least 3")
-	flags.IntVar(&p.replicas, "replicas", 0, "how many machines hold each group, from 3 to 6; with 4 or more, a restart need not wait for a dead machine (default 4 if there are as many machines; 3 on regtest)")
+	flags.IntVar(&p.replicas, "replicas", 0, "how many machines hold each group, from 3 to 6; with 4 or more, a restart need not wait for a dead machine (default 4 on mainnet, and on signet if there are as many machines; otherwise 3)")
 	flags.StringSliceVar(&p.zones, "zone", nil, "each machine's `zone`; no zone gets a majority of any group")
 	flags.BoolVar(&p.lone, "lone-hub", false, "make a hub of one machine, which can lose forwarded payments with its disk; outside regtest --hub needs 3")
 	flags.IntVar(&p.shards, "shards", 0, fmt.Sprintf("how many shards to begin with (default %d for a hub, 1 for a phone)", defaults.Shards))
 	flags.StringSliceVar(&p.api, "api", nil, fmt.Sprintf("the API's `address`; off loopback it gets a self-signed certificate (default 127.0.0.1:%d)", firstAPIPort))
 	flags.StringSliceVar(&p.tlsHosts, "tls-host", nil, "another `host` name or IP address for that certificate")
 	flags.StringSliceVar(&p.listen, "listen", nil, fmt.Sprintf("the `address` for peers (default 127.0.0.1:%d; none for a phone)", firstPeerPort))
+	flags.StringSliceVar(&p.announce, "announce", nil, "a hub's public `address`, HOST:PORT; on mainnet it needs one with a DNS name, by which phones find it when its machines change, or "+noAddress)
 	flags.StringSliceVar(&p.mesh, "mesh", nil, fmt.Sprintf("the `address` for the other machines (default 127.0.0.1:%d)", firstMeshPort))
 	flags.StringVar(&p.chain.URL, "chain-url", "", "the JSON-RPC server of a Bitcoin node (default bitcoind's port for the network, at http://127.0.0.1)")
 	flags.StringVar(&p.chain.User, "chain-user", "", "the user for it")
@@ -77,11 +83,17 @@ func (a *app) initCommand() *cobra.Command {
 	flags.StringVar(&p.chain.Fees, "chain-fees", defaults.Chain.Fees, "estimatesmartfee, estimatefee, or a fixed rate in sat/vB")
 	flags.StringVar(&p.settleEvery, "settle-every", "", fmt.Sprintf("the `period` of a hub's settlement timer, or never (default %s)", defaults.Settlement.Every))
 	flags.BoolVar(&p.sell, "sell-liquidity", false, "have a hub sell channels and inbound capacity, at the prices in its settings")
-	flags.StringVar(&p.restore, "restore", "", "take the seed from this `file`, to get a lost node's money back; its channels will close")
+	flags.StringVar(&p.restore, "restore", "", "take the seed from this `file`, to get a lost node's money back; without --from-vault its channels will close")
 	flags.Int64Var(&p.restoreHeight, "restore-height", 0, "a block `height` from before that node's first coin or channel (default that of the seed's birthday, or 1)")
 	flags.StringVar(&p.fromBackup, "from-backup", "", "with --restore, begin with the data in this `file` from spliced backup")
 	flags.BoolVar(&p.encrypt, "encrypt-seed", false, "encrypt the seed under a password (the default on mainnet, with --"+passwordFlag+", and for a seed that is encrypted already)")
 	flags.BoolVar(&p.plain, "plain-seed", false, "store the seed unencrypted even then")
+	p.vault.add(c, "vault", "keeps a wallet's encrypted state, or a hub's freshness marks")
+	flags.BoolVar(&p.fromVault, "from-vault", false, "with --restore and --vault, bring back the wallet's channels and history from there; the old device can then change nothing")
+	flags.StringVar(&p.ifOpen, "if-open", "", "if the old device has not sealed its state: resume, which keeps the channels if the hub agrees with them, or close (default: refuse)")
+	c.MarkFlagsMutuallyExclusive("from-vault", "from-backup")
+	c.MarkFlagsMutuallyExclusive("from-vault", "restore-height")
+	p.tower.add(c, "tower", "punishes and claims for a wallet that is away")
 	c.MarkFlagsMutuallyExclusive("encrypt-seed", "plain-seed")
 	c.RunE = func(c *cobra.Command, _ []string) error { return a.initialize(c.Context(), &p) }
 	return c
@@ -107,7 +119,7 @@ func (a *app) initialize(ctx context.Context, p *plan) error {
 	if err := root.CheckUnused(); err != nil {
 		return err
 	}
-	if p.restore != "" && p.fromBackup == "" {
+	if p.restore != "" && p.fromBackup == "" && !p.fromVault {
 		height, unchecked, err := machine.RestoreHeight(ctx, configs[0], secrets.Seed)
 		if err != nil {
 			return op.BadField("--restore-height", "is needed: %v", err)
@@ -120,10 +132,15 @@ func (a *app) initialize(ctx context.Context, p *plan) error {
 	if err != nil {
 		return err
 	}
+	restored, err := p.claimVault(ctx, configs[0], &secrets)
+	if err != nil {
+		return err
+	}
 	made := struct {
-		NodeID string       `json:"node_id"`
-		Dirs   []config.Dir `json:"dirs"`
-	}{NodeID: ring.NodeID().String()}
+		NodeID string              `json:"node_id"`
+		Dirs   []config.Dir        `json:"dirs"`
+		Vault  *machine.VaultState `json:"vault,omitempty"`
+	}{NodeID: ring.NodeID().String(), Vault: restored}
 	if made.Dirs, err = root.CreateNode(configs, secrets, p.tlsHosts); err != nil {
 		return err
 	}
@@ -133,6 +150,9 @@ func (a *app) initialize(ctx context.Context, p *plan) error {
 	}
 	out := newPage(a.stdout)
 	out.row(fmt.Sprintf("Made %s %s.", configs[0].Role, made.NodeID))
+	if restored != nil {
+		out.row(p.describeRestored(restored))
+	}
 	if secrets.Password == "" {
 		out.row(fmt.Sprintf("Keep a copy of %s somewhere safe. To start:", made.Dirs[0].SeedPath()))
 	} else {
@@ -215,15 +235,18 @@ func (p *plan) configs() ([]*config.Config, error) {
 	if err := p.place(&base.Cluster, base.Network != consensus.Regtest.Name); err != nil {
 		return nil, err
 	}
+	if err := p.checkMainnetHub(base, listen); err != nil {
+		return nil, err
+	}
 	configs := make([]*config.Config, p.machines)
 	for i := range configs {
 		c := *base
-		c.Cluster.Self, c.API = i, config.Secured(api[i])
+		c.Cluster.Self, c.API = i, config.Secured(api[i], len(p.tlsHosts) > 0)
 		if p.hub || p.machines > 1 || p.listen != nil {
 			c.Peer.Listen = listen[i]
 		}
 		c.Trim()
-		if err := c.Check(); err != nil {
+		if err := c.CheckNew(); err != nil {
 			return nil, err
 		}
 		configs[i] = &c
@@ -241,16 +264,19 @@ func (p *plan) base() (*config.Config, error) {
 		return nil, op.BadField("--mesh", "is only for several --machines")
 	case !p.hub && p.settleEvery != "":
 		return nil, op.BadField("--settle-every", "is only for a --hub")
+	case !p.hub && p.announce != nil:
+		return nil, op.BadField("--announce", "is only for a --hub")
 	case !p.hub && p.sell:
 		return nil, op.BadField("--sell-liquidity", "is only for a --hub")
+	case p.restore == "" && p.fromVault:
+		return nil, op.BadField("--from-vault", "is only for --restore")
+	case !p.fromVault && p.ifOpen != "":
+		return nil, op.BadField("--if-open", "is only for --from-vault")
 	case p.restore == "" && p.restoreHeight != 0:
 		return nil, op.BadField("--restore-height", "is only for --restore")
 	}
-	for i, host := range p.tlsHosts {
-		p.tlsHosts[i] = strings.TrimSpace(host)
-		if net.ParseIP(p.tlsHosts[i]) == nil && !hostName.MatchString(p.tlsHosts[i]) {
-			return nil, op.BadField("--tls-host", "%q must be a host name or an IP address, with no port", host)
-		}
+	if err := checkTLSHosts(p.tlsHosts); err != nil {
+		return nil, err
 	}
 	c := p.defaults()
 	if err := p.checkReplication(c.Network); err != nil {
@@ -259,7 +285,13 @@ func (p *plan) base() (*config.Config, error) {
 	c.Shards = cmp.Or(p.shards, c.Shards)
 	c.Settlement.Every = cmp.Or(config.Period(p.settleEvery), c.Settlement.Every)
 	c.Liquidity.Sell = p.sell
+	if !p.announcesNothing() {
+		for _, addr := range p.announce {
+			c.Peer.Announce = append(c.Peer.Announce, strings.TrimSpace(addr))
+		}
+	}
 	c.Wallet.RestoreHeight = p.restoreHeight
+	c.Vault, c.Tower = p.vault.setting(), p.tower.setting()
 	return c, p.setServer(&c.Chain)
 }
 
@@ -309,6 +341,25 @@ func (p *plan) checkReplication(network string) error {
 	return nil
 }
 
+// noAddress is the value of --announce that does without a DNS name.
+const noAddress = "none"
+
+func (p *plan) announcesNothing() bool { return slices.Equal(p.announce, []string{noAddress}) }
+
+// checkMainnetHub has the operator ask by name for a layout that some common faults can stop.
+func (p *plan) checkMainnetHub(c *config.Config, listen []string) error {
+	switch {
+	case !p.hub || c.Consensus() != consensus.Mainnet:
+	case p.machines > 1 && c.Cluster.Replicas == 0:
+		return op.BadField("--machines", "must allow %d replicas on mainnet, with no majority in one zone, since with 3 a restart beside a dead machine "+
+			"can stop the hub; to accept that, use --replicas 3", safeReplicas)
+	case !p.announcesNothing() && !slices.ContainsFunc(slices.Concat(c.Peer.Announce, listen), node.HasDNSName):
+		return op.BadField("--announce", "needs a DNS name on mainnet, such as hub.example.com:%d, or a phone that was offline cannot find "+
+			"machines that are new to it; to accept that, use --announce %s", firstPeerPort, noAddress)
+	}
+	return nil
+}
+
 func (p *plan) perMachine(flag string, given []string, firstPort int) ([]string, error) {
 	if given != nil && len(given) != p.machines {
 		return nil, op.BadField(flag, "has %d addresses for %d machines", len(given), p.machines)
@@ -325,3 +376,14 @@ func (p *plan) perMachine(flag string, given []string, firstPort int) ([]string,
 }
 
 func loopback(port int) string { return net.JoinHostPort("127.0.0.1", strconv.Itoa(port)) }
+
+// checkTLSHosts also trims them.
+func checkTLSHosts(hosts []string) error {
+	for i, host := range hosts {
+		hosts[i] = strings.TrimSpace(host)
+		if net.ParseIP(hosts[i]) == nil && !hostName.MatchString(hosts[i]) {
+			return op.BadField("--tls-host", "%q must be a host name or an IP address, with no port", host)
+		}
+	}
+	return nil
+}

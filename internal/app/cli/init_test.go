@@ -40,3 +40,30 @@ func TestABackupOnAPipeIsRefusedBeforeAnythingIsWritten(t *testing.T) {
 	_, err := (&plan{restore: "seed", fromBackup: os.DevNull}).openBackup(nil)
 	require.ErrorContains(t, err, "regular file")
 }
+
+func TestAMainnetHubGetsFourReplicasAndADNSNameUnlessAskedOtherwise(t *testing.T) {
+	named := []string{"hub.example.com:9735"}
+	for _, c := range []struct {
+		plan
+		refusal  string
+		replicas int
+	}{
+		{plan: plan{machines: 3, announce: named}, refusal: "--replicas 3"},
+		{plan: plan{machines: 4, announce: named, zones: []string{"a", "a", "a", "b"}}, refusal: "zone"},
+		{plan: plan{machines: 3, replicas: 3, announce: named}, replicas: 3},
+		{plan: plan{machines: 4, announce: named}, replicas: 4},
+		{plan: plan{machines: 4}, refusal: "--announce none"},
+		{plan: plan{machines: 1, lone: true, announce: []string{"192.0.2.1:9735"}}, refusal: "--announce none"},
+		{plan: plan{machines: 4, announce: []string{noAddress}}, replicas: 4},
+	} {
+		c.hub, c.network, c.chain.Fees = true, "mainnet", "estimatesmartfee"
+		configs, err := c.configs()
+		if c.refusal != "" {
+			require.ErrorContains(t, err, c.refusal)
+			continue
+		}
+		require.NoError(t, err)
+		require.Equal(t, c.replicas, configs[0].Cluster.Replicas)
+		require.Equal(t, !c.announcesNothing(), len(configs[0].Peer.Announce) == 1)
+	}
+}

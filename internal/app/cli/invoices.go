@@ -9,7 +9,7 @@ import (
 
 	"harborlane.example/spliced/internal/app/api"
 	"harborlane.example/spliced/internal/app/node"
-	"harborlane.example/spliced/internal/op"
+	"harborlane.example/spliced/internal/contract/op"
 	pb "harborlane.example/spliced/proto/spliced/v1"
 )
 
@@ -18,6 +18,7 @@ func (a *app) invoiceCommand() *cobra.Command {
 		a.listInvoicesCommand(),
 		a.quoteChannelCommand(),
 		a.decodeCommand(),
+		a.requestInvoiceCommand(),
 		a.newInvoiceCommand(command("create [AMOUNT]", "Make an invoice; with no amount, the payer chooses"), false),
 		a.newInvoiceCommand(command("hold PAYMENT_HASH [AMOUNT]", "Make an invoice whose payment waits to be settled or cancelled"), true),
 		remote(a, command("settle PREIMAGE", "Accept a held payment"),
@@ -28,11 +29,23 @@ func (a *app) invoiceCommand() *cobra.Command {
 			func(ctx context.Context, node api.Client, args []string) (*pb.CancelInvoiceResponse, error) {
 				return node.CancelInvoice(ctx, &pb.CancelInvoiceRequest{PaymentHash: args[0]})
 			}, showInvoice),
-		remote(a, command("show PAYMENT_HASH", "Look up an invoice, or a keysend that was received"),
-			func(ctx context.Context, node api.Client, args []string) (*pb.GetInvoiceResponse, error) {
-				return node.GetInvoice(ctx, &pb.GetInvoiceRequest{PaymentHash: args[0]})
-			}, showInvoice),
+		a.showInvoiceCommand(),
 	)
+}
+
+func (a *app) showInvoiceCommand() *cobra.Command {
+	c := command("show PAYMENT_HASH", "Look up an invoice, or a keysend that was received")
+	check := c.Flags().Bool("check-final", false, "also say whether it is paid beyond the reach of a force-close")
+	return remote(a, c,
+		func(ctx context.Context, node api.Client, args []string) (*pb.GetInvoiceResponse, error) {
+			return node.GetInvoice(ctx, &pb.GetInvoiceRequest{PaymentHash: args[0], CheckFinal: *check})
+		},
+		func(p *page, r *pb.GetInvoiceResponse) {
+			showInvoice(p, r)
+			if *check {
+				p.field("Final", r.Final)
+			}
+		})
 }
 
 func (a *app) newInvoiceCommand(c *cobra.Command, hold bool) *cobra.Command {
@@ -42,7 +55,7 @@ func (a *app) newInvoiceCommand(c *cobra.Command, hold bool) *cobra.Command {
 	externalID := c.Flags().String("external-id", "", "your own name for it, such as an order number")
 	buy := &pb.BuyChannel{}
 	feeLimit := c.Flags().String("buy-channel", "", "if no channel can receive the amount, have the hub resize or open one for at most this `fee`")
-	c.Flags().BoolVar(&buy.TrustUnconfirmed, "trust-unconfirmed", false, "take the payment at once; until that transaction confirms, the hub could take the payment back")
+	c.Flags().BoolVar(&buy.TrustUnconfirmed, "trust-unconfirmed", false, trustUsage)
 	addHubFlags(c, &buy.NodeId, &buy.Token)
 	return remote(a, a.keyed(c),
 		func(ctx context.Context, client api.Client, args []string) (*pb.CreateInvoiceResponse, error) {
@@ -69,6 +82,8 @@ func (a *app) newInvoiceCommand(c *cobra.Command, hold bool) *cobra.Command {
 		})
 }
 
+const trustUsage = "take the payment at once; until that transaction confirms, the hub could take the payment back"
+
 func addHubFlags(c *cobra.Command, id, token *string) {
 	c.Flags().StringVar(id, "hub", "", "the `id` of the hub to buy from, if the node dials several peers")
 	addHubToken(c, token)
@@ -91,6 +106,9 @@ func (a *app) quoteChannelCommand() *cobra.Command {
 		func(p *page, quote *pb.QuoteChannelResponse) {
 			p.field("Hub", quote.NodeId)
 			p.field("Opening fee", msat(quote.OpeningFeeMsat))
+			if quote.ReserveSat != 0 {
+				p.field("Reserve of a new channel", sat(quote.ReserveSat))
+			}
 		})
 }
 
@@ -132,6 +150,9 @@ func showInvoice[A interface{ GetInvoice() *pb.Invoice }](p *page, answer A) {
 	p.field("Amount", invoiceAmount(i.AmountMsat))
 	if i.OpeningFeeMsat != 0 {
 		p.field("Opening fee", msat(i.OpeningFeeMsat))
+	}
+	if i.FallbackFeeMsat != 0 {
+		p.field("Fee limit if it finds no room", msat(i.FallbackFeeMsat))
 	}
 	p.field("Received", msat(i.ReceivedMsat))
 	if i.ReversedMsat != 0 {

@@ -7,7 +7,7 @@ import (
 
 	"harborlane.example/spliced/internal/app/api"
 	"harborlane.example/spliced/internal/app/config"
-	"harborlane.example/spliced/internal/op"
+	"harborlane.example/spliced/internal/contract/op"
 	pb "harborlane.example/spliced/proto/spliced/v1"
 )
 
@@ -42,7 +42,7 @@ func (j *joiner) extendLoneHub(ctx context.Context, node api.Client, here config
 	if err != nil {
 		return nil, err
 	}
-	j.founders, err = here.BecomeCluster(cluster.Machines, j.dir, apis, secrets)
+	j.founders, err = here.BecomeCluster(cluster.Machines, j.dir, apis, j.tlsHosts, secrets)
 	if err != nil {
 		return nil, err
 	}

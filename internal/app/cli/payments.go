@@ -10,7 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"harborlane.example/spliced/internal/app/api"
-	"harborlane.example/spliced/internal/op"
+	"harborlane.example/spliced/internal/contract/op"
 	pb "harborlane.example/spliced/proto/spliced/v1"
 )
 
@@ -29,13 +29,16 @@ func addTrustFlag(c *cobra.Command) *bool {
 }
 
 func (a *app) quoteCommand() *cobra.Command {
-	c := command("quote INVOICE [AMOUNT]", "Say what paying an invoice would cost")
+	c := command("quote INVOICE [AMOUNT]", "Say what paying an invoice would cost. AMOUNT may be all")
 	channel := c.Flags().String("channel", "", "the only one of our channels to use")
 	trust := addTrustFlag(c)
 	return remote(a, c,
 		func(ctx context.Context, node api.Client, args []string) (*pb.QuotePaymentResponse, error) {
 			var parse amounts
-			request := &pb.QuotePaymentRequest{Invoice: args[0], AmountMsat: parse.optionalMsat(args[1:]), Channel: *channel, TrustHub: *trust}
+			request := &pb.QuotePaymentRequest{Invoice: args[0], All: optional(args[1:]) == "all", Channel: *channel, TrustHub: *trust}
+			if !request.All {
+				request.AmountMsat = parse.optionalMsat(args[1:])
+			}
 			return send(ctx, parse, node.QuotePayment, request)
 		},
 		func(p *page, quote *pb.QuotePaymentResponse) {
@@ -146,6 +149,7 @@ func parseHint(text string) (*pb.Hint, error) {
 func (a *app) paymentCommand() *cobra.Command {
 	c := command("payment [PAYMENT_HASH]", "Look up a payment that this node sent")
 	key := c.Flags().String("keysend-key", "", "find a keysend, or a payment to a Lightning address, by its idempotency key instead")
+	a.keyOwnerFlag(c)
 	return remote(a, c,
 		func(ctx context.Context, node api.Client, args []string) (*pb.GetPaymentResponse, error) {
 			return node.GetPayment(ctx, &pb.GetPaymentRequest{PaymentHash: optional(args), IdempotencyKey: *key})
@@ -158,6 +162,9 @@ func showPayment[A interface{ GetPayment() *pb.Payment }](p *page, answer A) {
 	p.field("Failure", describe(payment.Failure))
 	p.field("Payee", payment.NodeId)
 	p.field("Amount", msat(payment.AmountMsat))
+	if payment.DeliveredMsat != 0 && payment.DeliveredMsat != payment.AmountMsat {
+		p.field("Delivered", msat(payment.DeliveredMsat))
+	}
 	p.field("Fee", msat(payment.FeeMsat))
 	if payment.Parts > 1 {
 		p.field("Parts", payment.Parts)

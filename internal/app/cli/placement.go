@@ -13,7 +13,7 @@ import (
 	"harborlane.example/spliced/internal/app/config"
 	"harborlane.example/spliced/internal/cluster/replica"
 	"harborlane.example/spliced/internal/cluster/replica/balance"
-	"harborlane.example/spliced/internal/op"
+	"harborlane.example/spliced/internal/contract/op"
 	pb "harborlane.example/spliced/proto/spliced/v1"
 )
 

@@ -6,7 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"harborlane.example/spliced/internal/op"
+	"harborlane.example/spliced/internal/contract/op"
 )
 
 // checkPlaces refuses the flags that would do harm if a script passed one on as a stranger's text, in place of an

@@ -38,6 +38,7 @@ run, a machine may refuse to start until it is given either that or --declare-cu
 			p.field("Recovery", recoveryStage(r.Recovery))
 			p.field("Stale channels to close", r.Recovery.StaleChannels)
 			p.field("Our share of them", sat(r.Recovery.StaleBalanceSat))
+			showVault(p, r.Recovery.Vault)
 		}).RunE
 	c.RunE = func(c *cobra.Command, args []string) error {
 		switch {

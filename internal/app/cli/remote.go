@@ -19,8 +19,7 @@ import (
 
 	"harborlane.example/spliced/internal/app/api"
 	"harborlane.example/spliced/internal/app/config"
-	"harborlane.example/spliced/internal/app/node"
-	"harborlane.example/spliced/internal/op"
+	"harborlane.example/spliced/internal/contract/op"
 )
 
 // remote makes c a command that calls the node, and prints the answer as JSON or through show.
@@ -35,13 +34,13 @@ func remote[A proto.Message](a *app, c *cobra.Command,
 		if err != nil {
 			return err
 		}
-		// A key made here, unlike one made by the node, can be shown if no answer comes.
-		a.keyGiven = a.key != ""
-		if c.Flags().Lookup("key") != nil && a.key == "" {
-			a.key = node.NewKey()
-		}
 		ctx, cancel := context.WithTimeout(c.Context(), a.timeout)
 		defer cancel()
+		if c.Flags().Lookup("key") != nil {
+			if err := a.chooseKey(); err != nil {
+				return err
+			}
+		}
 		answer, err := call(ctx, client, args)
 		if err != nil {
 			return err
@@ -88,16 +87,9 @@ func (a *app) timeoutIfGiven(c *cobra.Command) (context.Context, context.CancelF
 // wantedForItself reports whether a command is no use without this answer. The others have had their effect by then.
 func wantedForItself(answer proto.Message) bool {
 	name := string(answer.ProtoReflect().Descriptor().Name())
-	return slices.ContainsFunc([]string{"Get", "List", "Quote", "Decode", "NewAddress", "CreateInvoice", "CreateToken", "CreateWebhook", "Hint", "Resolve", "Sign"}, func(prefix string) bool {
+	return slices.ContainsFunc([]string{"Get", "List", "Quote", "Decode", "NewAddress", "CreateInvoice", "CreateToken", "RotateToken", "CreateWebhook", "Hint", "Resolve", "Sign"}, func(prefix string) bool {
 		return strings.HasPrefix(name, prefix)
 	})
-}
-
-func (a *app) keyAdvice(purpose string) string {
-	if a.key == "" {
-		return ""
-	}
-	return fmt.Sprintf(". %s, and never do it twice, repeat the command with --key %q", purpose, a.key)
 }
 
 // checkText refuses what no request can hold. The client's failure to send it would look like a lost answer.
@@ -111,12 +103,6 @@ func checkText(c *cobra.Command, args []string) (err error) {
 		}
 	})
 	return err
-}
-
-// keyed gives c an idempotency key.
-func (a *app) keyed(c *cobra.Command) *cobra.Command {
-	c.Flags().StringVar(&a.key, "key", "", "an idempotency key: repeating the command with it never does it twice (default: a new one)")
-	return c
 }
 
 func (a *app) client() (api.Client, error) {
@@ -142,7 +128,7 @@ func (a *app) client() (api.Client, error) {
 			return nil, err
 		}
 	}
-	return api.WithAttemptTokens(api.NewClient(target, token, roots)), nil
+	return api.WithAttemptTokens(api.NewClient(target, token, roots, a.keyFields(api.NewClient(target, token, roots)))), nil
 }
 
 func apiURL(given string, settings config.API) (string, error) {

@@ -34,6 +34,10 @@ func (n lateNode) Withdraw(_ context.Context, r *pb.WithdrawRequest) (*pb.Withdr
 	return &pb.WithdrawResponse{}, nil
 }
 
+func (lateNode) GetInfo(context.Context, *pb.GetInfoRequest) (*pb.GetInfoResponse, error) {
+	return &pb.GetInfoResponse{History: "abc"}, nil
+}
+
 func (lateNode) NewAddress(context.Context, *pb.NewAddressRequest) (*pb.NewAddressResponse, error) {
 	return &pb.NewAddressResponse{Address: "somewhere"}, nil
 }
@@ -68,6 +72,14 @@ func onLateNode(t *testing.T) (run func(args ...string) (int, string), keys chan
 		status := Main(t.Context(), slices.Concat(flags, args), fullDisk{}, &stderr)
 		return status, stderr.String()
 	}, node.keys
+}
+
+func TestTheAdviceNamesTheHistoryOnlyOfAKeyThatWasMade(t *testing.T) {
+	run, _ := onLateNode(t)
+	_, made := run("invoice", "create")
+	require.Contains(t, made, "--history abc")
+	_, given := run("invoice", "create", "--key", "order-1")
+	require.NotContains(t, given, "--history")
 }
 
 func TestAnInvoicesRetryKeyIsTheOneThatWasSent(t *testing.T) {

@@ -11,8 +11,8 @@ import (
 	"golang.org/x/term"
 
 	"harborlane.example/spliced/internal/app/config"
-	"harborlane.example/spliced/internal/keys"
-	"harborlane.example/spliced/internal/op"
+	"harborlane.example/spliced/internal/bolt/keys"
+	"harborlane.example/spliced/internal/contract/op"
 )
 
 // A password is never a flag's or a variable's value, which other processes can read.

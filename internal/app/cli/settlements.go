@@ -9,7 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"harborlane.example/spliced/internal/app/api"
-	"harborlane.example/spliced/internal/op"
+	"harborlane.example/spliced/internal/contract/op"
 	pb "harborlane.example/spliced/proto/spliced/v1"
 )
 

@@ -15,6 +15,7 @@ import (
 func (a *app) spliceCommand() *cobra.Command {
 	cancel := command("cancel CHANNEL", "Withdraw a request for which no input has been signed")
 	key := cancel.Flags().String("splice-key", "", "the key of the request to withdraw, so that a repeat spares a newer one")
+	a.keyOwnerFlag(cancel)
 	return parent("splice", "Resize a channel while it keeps paying",
 		a.spliceQuoteCommand(), a.spliceInCommand(), a.spliceOutCommand(), a.spliceBuyCommand(), a.spliceBumpCommand(),
 		remote(a, cancel,
@@ -108,11 +109,12 @@ func (a *app) spliceInCommand() *cobra.Command {
 
 func (a *app) spliceOutCommand() *cobra.Command {
 	c := a.keyed(command("out CHANNEL AMOUNT [ADDRESS]", "Pay on chain from a channel, which also pays the fee; with no address, to our wallet. AMOUNT may be all"))
-	flags := addSpliceFlags(c)
+	flags, description := addSpliceFlags(c), addDescription(c)
 	return remote(a, c,
 		func(ctx context.Context, node api.Client, args []string) (*pb.SpliceOutResponse, error) {
 			var parse amounts
 			request := flags.out(&parse, a.key, args)
+			request.Description = *description
 			return send(ctx, parse, node.SpliceOut, request)
 		}, showSplice)
 }

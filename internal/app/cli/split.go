@@ -12,8 +12,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"harborlane.example/spliced/internal/app/api"
-	"harborlane.example/spliced/internal/groups/move"
-	"harborlane.example/spliced/internal/op"
+	"harborlane.example/spliced/internal/contract/op"
+	"harborlane.example/spliced/internal/groupkit/move"
 	pb "harborlane.example/spliced/proto/spliced/v1"
 )
 

@@ -26,6 +26,7 @@ func (a *app) infoCommand() *cobra.Command {
 			p.field("Role", role)
 			p.field("Shards", info.Shards)
 			p.field("Network", info.Network)
+			p.field("History", info.History)
 			p.field("Block height", info.BlockHeight)
 			if info.Blind != "" {
 				p.field("Taking no payments", info.Blind)
@@ -47,9 +48,16 @@ func (a *app) balanceCommand() *cobra.Command {
 				p.row("This may be out of date: " + b.Stale)
 				p.gap()
 			}
+			p.row("Total", msat(b.TotalMsat))
 			p.row("In channels", msat(c.GetLocalMsat()))
 			p.row("  spendable", msat(c.GetSpendableMsat()))
+			if c.GetReserveMsat() != 0 {
+				p.row("  channel reserve", msat(c.GetReserveMsat()))
+			}
 			p.row("  receivable", msat(c.GetReceivableMsat()))
+			if c.GetReceivableInPartsMsat() > c.GetReceivableMsat() {
+				p.row("  receivable in parts", msat(c.GetReceivableInPartsMsat()))
+			}
 			if c.GetUnconfirmedMsat() != 0 {
 				p.row("  unconfirmed, on trust", msat(c.GetUnconfirmedMsat()))
 			}

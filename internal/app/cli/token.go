@@ -10,12 +10,12 @@ import (
 	"github.com/spf13/cobra"
 
 	"harborlane.example/spliced/internal/app/config"
-	"harborlane.example/spliced/internal/op"
+	"harborlane.example/spliced/internal/contract/op"
 )
 
 func (a *app) tokenCommand() *cobra.Command {
 	c := command("token SCOPE", "Print the API token of a scope: admin, invoice, read-only, channels or metrics; or manage named tokens")
-	c.AddCommand(a.tokenCreateCommand(), a.tokenListCommand(), a.tokenRevokeCommand())
+	c.AddCommand(a.tokenCreateCommand(), a.tokenListCommand(), a.tokenRotateCommand(), a.tokenRevokeCommand())
 	for _, scope := range config.Scopes {
 		c.ValidArgs = append(c.ValidArgs, string(scope))
 	}

@@ -25,9 +25,10 @@ func requireFeeRate(c *cobra.Command) *float64 {
 func (a *app) addressCommand() *cobra.Command {
 	c := command("address", "Print an address of the on-chain wallet")
 	swapIn := c.Flags().Bool("swap-in", false, "splice whatever is paid to it into the largest channel")
+	current := c.Flags().Bool("current", false, "print the last one again, unless it has been paid")
 	return remote(a, c,
 		func(ctx context.Context, node api.Client, _ []string) (*pb.NewAddressResponse, error) {
-			return node.NewAddress(ctx, &pb.NewAddressRequest{SwapIn: *swapIn})
+			return node.NewAddress(ctx, &pb.NewAddressRequest{SwapIn: *swapIn, Current: *current})
 		},
 		func(p *page, r *pb.NewAddressResponse) { p.row(r.Address) })
 }
@@ -53,6 +54,9 @@ func (a *app) walletCommand() *cobra.Command {
 func showWalletBalance(p *page, w *pb.WalletBalance) {
 	p.row("On chain", sat(w.GetSpendableSat()+w.GetPendingSat()+w.GetReservedSat()+w.GetAnchorReserveSat()))
 	p.row("  spendable", sat(w.GetSpendableSat()))
+	if w.GetSwapInWaitingSat() > 0 {
+		p.row("    waiting to join a channel", sat(w.GetSwapInWaitingSat()), w.GetSwapInReason())
+	}
 	p.row("  pending", sat(w.GetPendingSat()))
 	p.row("  reserved", sat(w.GetReservedSat()))
 	if w.GetAnchorReserveSat() > 0 {
@@ -65,12 +69,12 @@ func showWalletBalance(p *page, w *pb.WalletBalance) {
 
 func (a *app) withdrawCommand() *cobra.Command {
 	c := a.keyed(command("withdraw ADDRESS AMOUNT", "Pay from the on-chain wallet. AMOUNT may be all"))
-	rate, limit := addFeeRate(c), addChainFeeLimit(c)
+	rate, limit, description := addFeeRate(c), addChainFeeLimit(c), addDescription(c)
 	return remote(a, c,
 		func(ctx context.Context, node api.Client, args []string) (*pb.WithdrawResponse, error) {
 			var parse amounts
 			amount, all := parse.satOrAll("AMOUNT", args[1])
-			request := &pb.WithdrawRequest{IdempotencyKey: a.key, Address: args[0], AmountSat: amount, All: all, FeeRateSatPerVbyte: *rate}
+			request := &pb.WithdrawRequest{IdempotencyKey: a.key, Address: args[0], AmountSat: amount, All: all, FeeRateSatPerVbyte: *rate, Description: *description}
 			request.FeeLimitSat = parse.sat("--fee-limit", parse.limit(*limit))
 			return send(ctx, parse, node.Withdraw, request)
 		}, showWithdrawal)
@@ -80,6 +84,9 @@ func showWithdrawal(p *page, r *pb.WithdrawResponse) {
 	p.field("Transaction", r.Txid)
 	p.field("Amount", sat(r.AmountSat))
 	p.field("Fee", sat(r.FeeSat))
+	if r.LeftOutSat > 0 {
+		p.field("Left out", sat(r.LeftOutSat)+", in small coins; withdraw again to send them")
+	}
 	p.field("Warning", r.Warning)
 }
 

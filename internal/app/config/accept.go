@@ -5,8 +5,8 @@ import (
 	"encoding/hex"
 	"strings"
 
-	"harborlane.example/spliced/internal/curve"
-	"harborlane.example/spliced/internal/ln"
+	"harborlane.example/spliced/internal/base/ln"
+	"harborlane.example/spliced/internal/crypto/curve"
 )
 
 // Accept says which of its peers' opens and splices the node takes.

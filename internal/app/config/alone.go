@@ -10,7 +10,7 @@ import (
 
 // BecomeCluster makes a hub of one machine the first of several. The others get a folder each in another directory, and apis has
 // their addresses. This directory's settings are extended last, and take effect at its next start.
-func (d Dir) BecomeCluster(machines []Machine, others Dir, apis []string, secrets Secrets) (dirs []Dir, err error) {
+func (d Dir) BecomeCluster(machines []Machine, others Dir, apis, tlsHosts []string, secrets Secrets) (dirs []Dir, err error) {
 	path, err := filepath.EvalSymlinks(d.Path(configFile))
 	if err != nil {
 		return nil, err
@@ -39,7 +39,7 @@ func (d Dir) BecomeCluster(machines []Machine, others Dir, apis []string, secret
 	}
 	err = others.make(func() error {
 		for i, c := range configs {
-			if err := dirs[i].writeFiles(c, secrets); err != nil {
+			if err := dirs[i].join(c, secrets, tlsHosts); err != nil {
 				return err
 			}
 		}

@@ -11,9 +11,9 @@ import (
 	"time"
 
 	"harborlane.example/spliced/internal/app/node"
-	"harborlane.example/spliced/internal/ln"
-	"harborlane.example/spliced/internal/risk"
-	"harborlane.example/spliced/internal/splice"
+	"harborlane.example/spliced/internal/base/ln"
+	"harborlane.example/spliced/internal/money/risk"
+	"harborlane.example/spliced/internal/protocol/splice"
 )
 
 const (
@@ -46,6 +46,9 @@ func (c *Config) Check() error {
 		within("forwarding.fee_ppm", c.Forwarding.FeePPM, 0, 1_000_000),
 		within("forwarding.expiry_delta_blocks", c.Forwarding.ExpiryDeltaBlocks, risk.MinExpiryDelta, 1008),
 		c.Forwarding.checkHold(),
+		expect(!c.Forwarding.Enable || !c.Forwarding.Refuse, "forwarding.enable", "contradicts forwarding.refuse"),
+		expect(!c.Forwarding.Enable || c.Role == Hub || c.Peer.AlwaysOn && c.Wallet.AnchorReserveSat > 0,
+			"forwarding.enable", "needs peer.always_on and wallet.anchor_reserve_sat, to enforce what the node passes on"),
 		c.Trampoline.check(),
 		c.Accept.check(),
 		c.Risk.check(),
@@ -54,10 +57,19 @@ func (c *Config) Check() error {
 		c.Liquidity.check(c.Role),
 		c.History.check(),
 		c.LNURL.check(),
+		c.Vault.check("vault"),
+		c.checkTower(),
 		c.checkTreasury(),
+		c.checkCold(),
 		c.checkCluster(),
 		c.checkLight(),
 	)
+}
+
+// CheckChain is Check for a program that uses only the network and the chain server.
+func (c *Config) CheckChain() error {
+	_, err := c.network()
+	return cmp.Or(err, c.Chain.check(c.Consensus()))
 }
 
 func expect(ok bool, key, format string, args ...any) error {

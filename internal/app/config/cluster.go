@@ -7,7 +7,7 @@ import (
 
 	"harborlane.example/spliced/internal/cluster/replica"
 	"harborlane.example/spliced/internal/cluster/replica/core"
-	"harborlane.example/spliced/internal/op"
+	"harborlane.example/spliced/internal/contract/op"
 )
 
 const (
@@ -53,10 +53,9 @@ func (m Machine) Check(meshName, peerName string) error {
 
 func (c Cluster) founders() int { return cmp.Or(c.Founders, len(c.Machines), 1) }
 
-// Joining returns the settings for another machine of the same node. Its API is on loopback, since
-// this machine's certificate would not name it.
+// Joining returns the settings for another machine of the same node.
 func (c Config) Joining(cluster Cluster, api string) (*Config, error) {
-	c.Cluster, c.API, c.Peer.Listen = cluster, API{Listen: api}, cluster.Machines[cluster.Self].Peer
+	c.Cluster, c.API, c.Peer.Listen = cluster, c.API.at(api), cluster.Machines[cluster.Self].Peer
 	c.Cluster.Machines = slices.Clone(cluster.Machines)
 	for i, m := range cluster.Machines {
 		if slices.ContainsFunc(cluster.Machines[i+1:], func(later Machine) bool {

@@ -18,10 +18,10 @@ import (
 	"golang.org/x/text/transform"
 
 	"harborlane.example/spliced/internal/app/node"
+	"harborlane.example/spliced/internal/base/ln"
 	"harborlane.example/spliced/internal/chain/consensus"
 	"harborlane.example/spliced/internal/groups/shard"
-	"harborlane.example/spliced/internal/ln"
-	"harborlane.example/spliced/internal/risk"
+	"harborlane.example/spliced/internal/money/risk"
 )
 
 // Role is what a node is for.
@@ -57,6 +57,8 @@ type Config struct {
 	History    History    `toml:"history"`
 	Treasury   Treasury   `toml:"treasury"`
 	LNURL      LNURL      `toml:"lnurl"`
+	Vault      Keeper     `toml:"vault"`
+	Tower      Keeper     `toml:"tower"`
 	Cluster    Cluster    `toml:"cluster"`
 
 	NamedPeers []NamedPeer `toml:"named_peer"`
@@ -71,6 +73,9 @@ type API struct {
 	Listen  string `toml:"listen"`
 	TLSCert string `toml:"tls_cert"`
 	TLSKey  string `toml:"tls_key"`
+	// RequireHistory keeps any caller from paying twice after a restore. It is off because callers of 0.5.0 send no
+	// history. Turn it on once all of them do. See journal/history-id.md.
+	RequireHistory bool `toml:"require_history"`
 }
 
 // Peer says where Lightning peers connect. An empty Listen means that the node only dials.
@@ -80,7 +85,7 @@ type Peer struct {
 	// AlwaysOn halves the signatures of a server's payments. It is off because a phone that is suspended
 	// without notice would more often have to be woken. See journal/staying.md.
 	AlwaysOn bool `toml:"always_on"`
-	// Alias and Announce go into the node_announcement of a hub with routing peers.
+	// Alias and Announce go into the node_announcement of a hub with routing peers. Phones are told any DNS name in Announce.
 	Alias    string   `toml:"alias"`
 	Announce []string `toml:"announce"`
 	// StandardOnly lets a node stand in for another implementation in a test. It is off because the node then
@@ -93,6 +98,8 @@ type Wallet struct {
 	AnchorReserveSat int64 `toml:"anchor_reserve_sat"`
 	// RestoreHeight is 0 unless the node was restored from its seed.
 	RestoreHeight int64 `toml:"restore_height"`
+	// AllowedAddresses, if there are any, are the only ones that a call can have the node pay on chain.
+	AllowedAddresses []string `toml:"allowed_addresses"`
 }
 
 // Forwarding is what the node charges to forward a payment.
@@ -102,8 +109,16 @@ type Forwarding struct {
 	ExpiryDeltaBlocks int64 `toml:"expiry_delta_blocks"`
 	// HoldFor is how long a payment waits for a peer that is offline.
 	HoldFor Period `toml:"hold_for"`
-	// Refuse is for a server that only pays and is paid.
+	// StrictExpiryDelta ends the grace for a lower former delta, at the cost of a retry for invoices that name it.
+	StrictExpiryDelta bool `toml:"strict_expiry_delta"`
+	// Enable has a server that is no hub forward. Refuse has even a hub forward nothing.
+	Enable bool `toml:"enable"`
 	Refuse bool `toml:"refuse"`
+}
+
+// Forwards reports whether the node takes new forwards. Only a hub takes their risks unasked.
+func (c *Config) Forwards() bool {
+	return !c.Forwarding.Refuse && (c.Role == Hub || c.Forwarding.Enable)
 }
 
 // Hold returns HoldFor as node.Config takes it, which is negative for Never.
@@ -186,7 +201,7 @@ func (c *Config) Trim() {
 		(*string)(&c.Role), (*string)(&c.Peer.Onions), (*string)(&c.Chain.Poll), (*string)(&c.Forwarding.HoldFor), (*string)(&c.Settlement.Every),
 		(*string)(&c.Settlement.WaitFor),
 	}
-	values = append(values, (*string)(&c.Chain.MaxTipAge), &c.SignetChallenge, &c.Chain.CookieFile)
+	values = append(values, (*string)(&c.Chain.MaxTipAge), &c.SignetChallenge, &c.Chain.CookieFile, &c.Vault.Address, &c.Vault.Token, &c.Tower.Address, &c.Tower.Token)
 	for _, servers := range [][]string{c.Chain.Electrum, c.Chain.HubElectrum} {
 		for i := range servers {
 			values = append(values, &servers[i])

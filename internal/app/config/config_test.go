@@ -9,8 +9,8 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/text/encoding/unicode"
 
+	"harborlane.example/spliced/internal/bolt/keys"
 	"harborlane.example/spliced/internal/chain/consensus"
-	"harborlane.example/spliced/internal/keys"
 )
 
 const network = "network = \"regtest\"\n"
@@ -176,4 +176,18 @@ func TestTheKeyThatRefusesForwardsIsWrittenOnlyIfItIsSet(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, refuse, c.Forwarding.Refuse)
 	}
+}
+
+func TestOnlyAHubForwardsUnasked(t *testing.T) {
+	const server = "role = \"phone\"\n[peer]\nalways_on = true\n[wallet]\nanchor_reserve_sat = 200000\n"
+	for text, forwards := range map[string]bool{
+		"role = \"hub\"\n": true, "role = \"hub\"\n[forwarding]\nrefuse = true\n": false,
+		server: false, server + "[forwarding]\nenable = true\n": true,
+	} {
+		c, err := Parse([]byte("network = \"regtest\"\n" + text))
+		require.NoError(t, err)
+		require.Equal(t, forwards, c.Forwards(), text)
+	}
+	_, err := Parse([]byte("network = \"regtest\"\nrole = \"phone\"\n[forwarding]\nenable = true\n"))
+	require.ErrorContains(t, err, "peer.always_on")
 }

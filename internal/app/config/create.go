@@ -63,7 +63,12 @@ func (d Dir) checkFinished() error {
 
 // Create writes the files of a new node's machine, and formats its data directory.
 func (d Dir) Create(c *Config, secrets Secrets) error {
-	return d.make(func() error { return d.found(c, secrets) })
+	return d.make(func() error { return d.found(c, c.Text, secrets) })
+}
+
+// CreateBrief is Create for an app, whose settings nobody reads. The file has only those that differ from the defaults.
+func (d Dir) CreateBrief(c *Config, secrets Secrets) error {
+	return d.make(func() error { return d.found(c, c.briefText, secrets) })
 }
 
 // CreateNode is Create for all the machines of a node, with their certificates. If there are several, each gets a folder.
@@ -74,7 +79,7 @@ func (d Dir) CreateNode(configs []*Config, secrets Secrets, tlsHosts []string) (
 			if len(configs) > 1 {
 				dir = Dir(d.Path(fmt.Sprint(machinePrefix, i)))
 			}
-			if err := dir.found(c, secrets); err != nil {
+			if err := dir.found(c, c.Text, secrets); err != nil {
 				return err
 			}
 			if err := dir.Certify(c, tlsHosts); err != nil {
@@ -88,8 +93,15 @@ func (d Dir) CreateNode(configs []*Config, secrets Secrets, tlsHosts []string) (
 }
 
 // Join writes the files of a machine that is to copy its data from the others.
-func (d Dir) Join(c *Config, secrets Secrets) error {
-	return d.make(func() error { return d.writeFiles(c, secrets) })
+func (d Dir) Join(c *Config, secrets Secrets, tlsHosts []string) error {
+	return d.make(func() error { return d.join(c, secrets, tlsHosts) })
+}
+
+func (d Dir) join(c *Config, secrets Secrets, tlsHosts []string) error {
+	if err := d.writeFiles(c, c.Text, secrets); err != nil {
+		return err
+	}
+	return d.Certify(c, tlsHosts)
 }
 
 // make has fill write an unused directory, which can be made again until that has succeeded.
@@ -138,23 +150,31 @@ func (d Dir) setLeftoversAside() error {
 	return syncDir(aside)
 }
 
-func (d Dir) found(c *Config, secrets Secrets) error {
-	if err := d.writeFiles(c, secrets); err != nil {
+func (d Dir) found(c *Config, settings func() ([]byte, error), secrets Secrets) error {
+	if err := d.writeFiles(c, settings, secrets); err != nil {
 		return err
 	}
-	if err := d.writeMade(c); err != nil {
+	if err := d.writeMade(c, secrets); err != nil {
 		return err
+	}
+	if secrets.Tenancy != nil {
+		if err := d.SaveEnrolment(Enrolment{Present: secrets.Tenancy}); err != nil {
+			return err
+		}
 	}
 	records := d.Replica(c, secrets.Seed)
 	if err := replica.Format(records); err != nil || secrets.Backup == nil {
 		return err
 	}
+	if secrets.Inherited != nil {
+		return replica.Inherit(records, secrets.Backup, *secrets.Inherited)
+	}
 	return replica.Restore(records, secrets.Backup)
 }
 
 // writeFiles lets only the owner read them.
-func (d Dir) writeFiles(c *Config, secrets Secrets) error {
-	text, err := c.Text()
+func (d Dir) writeFiles(c *Config, settings func() ([]byte, error), secrets Secrets) error {
+	text, err := settings()
 	if err != nil {
 		return err
 	}

@@ -19,7 +19,7 @@ func TestAnInterruptedMakingCannotRunAndCanBeRepeated(t *testing.T) {
 	machine, interrupted := Dir(root.Path("machine0")), errors.New("interrupted")
 	require.ErrorIs(t, root.make(func() error {
 		require.ErrorContains(t, root.Create(c, NewSecrets(consensus.Regtest)), "is another process making it?")
-		return errors.Join(machine.found(c, first), interrupted)
+		return errors.Join(machine.found(c, c.Text, first), interrupted)
 	}), interrupted)
 	for _, d := range []Dir{root, machine} {
 		_, err := d.Config()
@@ -50,7 +50,7 @@ func TestANodeCanBeMadeAtTheRootOfANewVolume(t *testing.T) {
 func TestAMachineThatJoinsDuringARotationAcceptsTheOldToken(t *testing.T) {
 	d, secrets := Dir(t.TempDir()), NewSecrets(consensus.Regtest)
 	secrets.OldTokens = []string{NewSecrets(consensus.Regtest).Token}
-	require.NoError(t, d.Join(Default(Phone), secrets))
+	require.NoError(t, d.Join(Default(Phone), secrets, nil))
 	tokens, err := d.AdminTokens()
 	require.NoError(t, err)
 	require.Equal(t, []string{secrets.Token, secrets.OldTokens[0]}, tokens)

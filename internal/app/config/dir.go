@@ -13,11 +13,11 @@ import (
 	"path/filepath"
 	"runtime"
 
+	"harborlane.example/spliced/internal/bolt/keys"
 	"harborlane.example/spliced/internal/chain/consensus"
 	"harborlane.example/spliced/internal/cluster/freshness"
 	"harborlane.example/spliced/internal/cluster/replica"
 	"harborlane.example/spliced/internal/cluster/replica/lastword"
-	"harborlane.example/spliced/internal/keys"
 )
 
 // Dir is the directory of one machine of a node.
@@ -47,6 +47,10 @@ type Secrets struct {
 	KeptElsewhere bool
 	// Backup, if set, has the records that a new node begins with.
 	Backup replica.Backup
+	// Inherited, if set, says that those come from a vault, and are no stale backup.
+	Inherited *replica.Inheritance
+	// Tenancy is set if a restore has claimed the wallet at a vault.
+	Tenancy *Tenancy
 }
 
 // NewSecrets makes the secrets of a new node.
@@ -73,6 +77,7 @@ func (d Dir) Replica(c *Config, seed keys.Root) replica.Config {
 		Dir: d.records(), Self: c.Cluster.Self, Machines: c.meshAddrs(), Founders: c.Cluster.Founders, Secret: secret, Memory: lastword.Folder,
 		StateDir: cmp.Or(c.StateDir, hostStateDir()), FromSeed: c.Wallet.RestoreHeight != 0,
 		BeganAlone: c.Cluster.BeganAlone, Replicas: c.Cluster.Replicas, Zones: c.zones(),
+		ContainPanics: !c.ShipsToVault(), // The vault follows one life of each group in a process.
 	}
 }
 
@@ -211,9 +216,10 @@ func (d Dir) readSecret(name string) (string, error) {
 	return ReadWord(d.Path(name))
 }
 
+// checkPrivate lets the file's group in, since that is how a container is given a mounted secret.
 func checkPrivate(path string) error {
 	info, err := os.Stat(path)
-	if err == nil && info.Mode().Perm()&0o077 != 0 && runtime.GOOS != "windows" {
+	if err == nil && info.Mode().Perm()&0o007 != 0 && runtime.GOOS != "windows" {
 		return fmt.Errorf("%s is open to other users; run: chmod 600 %s", path, path)
 	}
 	return err

@@ -10,8 +10,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/pelletier/go-toml/v2"
 
+	"harborlane.example/spliced/internal/bolt/keys"
 	"harborlane.example/spliced/internal/cluster/store"
-	"harborlane.example/spliced/internal/keys"
 )
 
 const identityVersion = 1

@@ -3,8 +3,8 @@ package config
 import (
 	"cmp"
 
-	"harborlane.example/spliced/internal/ln"
-	"harborlane.example/spliced/internal/lsps"
+	"harborlane.example/spliced/internal/base/ln"
+	"harborlane.example/spliced/internal/bolt/lsps"
 )
 
 // Liquidity says whether a hub sells channels, and for how much.
@@ -18,10 +18,14 @@ type Liquidity struct {
 	SpareSat     int64  `toml:"spare_sat"`
 	MaxUnpaid    int    `toml:"max_unpaid"`
 	Token        string `toml:"token"`
+	TokenKey     string `toml:"token_key"`
 }
 
 // maxSale keeps a sold channel to a size that any peer with large channels takes.
 const maxSale = 100_000_000
+
+// minTokenKey is because any buyer can test guesses of the key against its own token.
+const minTokenKey = 32
 
 // Terms returns nil unless the hub sells.
 func (l Liquidity) Terms() *lsps.Terms {
@@ -30,7 +34,7 @@ func (l Liquidity) Terms() *lsps.Terms {
 	}
 	return &lsps.Terms{
 		MinFee: ln.Msat(l.MinFeeMsat), FeePPM: uint32(l.FeePPM), MaxPayment: ln.Sat(l.MaxAmountSat).Msat(),
-		Spare: ln.Sat(l.SpareSat), MaxUnpaid: l.MaxUnpaid, Token: l.Token,
+		Spare: ln.Sat(l.SpareSat), MaxUnpaid: l.MaxUnpaid, Token: l.Token, TokenKey: l.TokenKey,
 	}
 }
 
@@ -43,5 +47,7 @@ func (l Liquidity) check(role Role) error {
 		within("liquidity.spare_sat", l.SpareSat, 0, maxSale),
 		within("liquidity.max_unpaid", l.MaxUnpaid, 1, 100_000),
 		expect(len(l.Token) <= lsps.MaxToken, "liquidity.token", "is longer than %d bytes", lsps.MaxToken),
+		expect(l.TokenKey == "" || len(l.TokenKey) >= minTokenKey, "liquidity.token_key", "is shorter than %d bytes", minTokenKey),
+		expect(l.TokenKey == "" || l.Token == "", "liquidity.token_key", "cannot be set together with liquidity.token"),
 	)
 }

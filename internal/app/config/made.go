@@ -25,14 +25,23 @@ type made struct {
 	// Unchecked says that no chain server has yet been able to tell whether that is too high. LoweredTo is then the result of the first start's check.
 	Unchecked bool  `toml:"unchecked,omitempty"`
 	LoweredTo int64 `toml:"lowered_to,omitempty"`
+	// MayBeUsed says that an app has supplied the seed, and that no start has yet looked for signs of an earlier node.
+	MayBeUsed bool `toml:"may_be_used,omitempty"`
+	// Pruned says that the chain server lacked the first blocks since the seed's birthday.
+	Pruned bool `toml:"pruned,omitempty"`
+	// Dismissed says that the user expects no money in the blocks before the restore height.
+	Dismissed bool `toml:"dismissed,omitempty"`
 }
 
 func (d Dir) madePath() string { return filepath.Join(d.Data(), "made.toml") }
 
 func (d Dir) imprint() string { return fmt.Sprintf("%x", store.Imprint(d.identityPath())) }
 
-func (d Dir) writeMade(c *Config) error {
-	return writeFile(d.madePath(), made{At: time.Now(), Imprint: d.imprint(), RestoreHeight: c.Wallet.RestoreHeight, Unchecked: c.heightUnchecked}.text())
+func (d Dir) writeMade(c *Config, secrets Secrets) error {
+	return writeFile(d.madePath(), made{
+		At: time.Now(), Imprint: d.imprint(), RestoreHeight: c.Wallet.RestoreHeight, Unchecked: c.heightUnchecked,
+		MayBeUsed: secrets.KeptElsewhere && secrets.Backup == nil && c.Wallet.RestoreHeight == 0,
+	}.text())
 }
 
 func (m made) text() []byte {
@@ -42,6 +51,9 @@ func (m made) text() []byte {
 	}
 	if m.Unchecked || m.LoweredTo != 0 {
 		text = fmt.Appendf(text, "unchecked = %t\nlowered_to = %d\n", m.Unchecked, m.LoweredTo)
+	}
+	if m.MayBeUsed || m.Pruned || m.Dismissed {
+		text = fmt.Appendf(text, "may_be_used = %t\npruned = %t\ndismissed = %t\n", m.MayBeUsed, m.Pruned, m.Dismissed)
 	}
 	return text
 }
@@ -60,10 +72,30 @@ func (d Dir) RestoreHeight(c *Config) (height int64, unchecked bool) {
 	return height, m.Unchecked && height > 1
 }
 
-// CheckedRestoreHeight notes the result of that check.
-func (d Dir) CheckedRestoreHeight(given, lowered int64) error {
+// SeedMayBeUsed reports whether the first start must look for signs that the seed has had a node before.
+func (d Dir) SeedMayBeUsed() bool { return d.readMade().MayBeUsed }
+
+// CheckedRestoreHeight notes the result of either check. pruned says that it is past the seed's birthday, for want of older blocks.
+func (d Dir) CheckedRestoreHeight(given, lowered int64, pruned bool) error {
 	m := d.readMade()
-	m.RestoreHeight, m.Unchecked, m.LoweredTo = given, false, lowered
+	m.RestoreHeight, m.LoweredTo, m.Pruned, m.Unchecked, m.MayBeUsed = given, lowered, pruned, false, false
+	return replaceFile(d.madePath(), m.text())
+}
+
+// LeavesBlocksUnread reports whether a node that reads from a restore height may own money in earlier blocks. dated says that its seed has a birthday.
+func (d Dir) LeavesBlocksUnread(height int64, dated bool) bool {
+	m := d.readMade()
+	sinceBirthday := dated && !m.Pruned && height <= cmp.Or(m.LoweredTo, m.RestoreHeight)
+	return height > 1 && !sinceBirthday && !m.Dismissed
+}
+
+// DismissUnread makes LeavesBlocksUnread false.
+func (d Dir) DismissUnread() error {
+	m := d.readMade()
+	if m.At.IsZero() {
+		return fmt.Errorf("cannot read %s", d.madePath())
+	}
+	m.Dismissed = true
 	return replaceFile(d.madePath(), m.text())
 }
 

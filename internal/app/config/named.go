@@ -5,10 +5,10 @@ import (
 	"fmt"
 
 	"harborlane.example/spliced/internal/app/node"
-	"harborlane.example/spliced/internal/ln"
-	"harborlane.example/spliced/internal/lnwire"
+	"harborlane.example/spliced/internal/base/ln"
+	"harborlane.example/spliced/internal/bolt/lnwire"
+	"harborlane.example/spliced/internal/money/risk"
 	"harborlane.example/spliced/internal/network/named"
-	"harborlane.example/spliced/internal/risk"
 )
 
 // maxNamedPeers and maxPeerAddrs bound what the node dials for ever.

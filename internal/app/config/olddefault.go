@@ -3,7 +3,7 @@ package config
 import (
 	"regexp"
 
-	"harborlane.example/spliced/internal/risk"
+	"harborlane.example/spliced/internal/money/risk"
 )
 
 // oldDelta is the default of forwarding.expiry_delta_blocks before 0.4.0.

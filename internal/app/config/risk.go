@@ -3,8 +3,8 @@ package config
 import (
 	"cmp"
 
-	"harborlane.example/spliced/internal/ln"
-	"harborlane.example/spliced/internal/risk"
+	"harborlane.example/spliced/internal/base/ln"
+	"harborlane.example/spliced/internal/money/risk"
 )
 
 // Risk bounds what peers can cost a node that forwards.

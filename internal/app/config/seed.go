@@ -10,8 +10,8 @@ import (
 	"strings"
 	"time"
 
+	"harborlane.example/spliced/internal/bolt/keys"
 	"harborlane.example/spliced/internal/chain/consensus"
-	"harborlane.example/spliced/internal/keys"
 )
 
 func newSeed(network *consensus.Network) keys.Root {

@@ -5,29 +5,47 @@ import (
 	"crypto/ecdsa"
 	"crypto/elliptic"
 	"crypto/rand"
-	"crypto/tls"
 	"crypto/x509"
 	"crypto/x509/pkix"
 	"encoding/pem"
 	"errors"
-	"fmt"
 	"net"
 	"slices"
 	"time"
 )
 
-// Secured returns the settings for an API at listen. Off loopback they name the files that Certify writes.
-func Secured(listen string) API {
-	if host, _, _ := net.SplitHostPort(listen); IsLoopback(host) {
+const selfSignedCert, selfSignedKey = "tls.cert", "tls.key"
+
+// Secured returns the settings for an API at listen. Off loopback, or if TLS is wanted anyway, they name the files that Certify writes.
+func Secured(listen string, wanted bool) API {
+	if host, _, _ := net.SplitHostPort(listen); IsLoopback(host) && !wanted {
 		return API{Listen: listen}
 	}
-	return API{Listen: listen, TLSCert: "tls.cert", TLSKey: "tls.key"}
+	return API{Listen: listen, TLSCert: selfSignedCert, TLSKey: selfSignedKey}
 }
 
-// Certify writes a self-signed certificate, if the settings name one. It is good for loopback, for
+// at returns the settings for the API of another machine of the node. A certificate of the operator's own keeps its paths.
+func (a API) at(listen string) API {
+	if a.Listen = listen; a.TLSCert == "" {
+		secured := Secured(listen, false)
+		a.TLSCert, a.TLSKey = secured.TLSCert, secured.TLSKey
+	}
+	return a
+}
+
+// TLSNames returns the DNS names in the API's certificate, such as that of a load balancer.
+func (d Dir) TLSNames(settings API) ([]string, error) {
+	c, err := d.Certificate(settings)
+	if c == nil || err != nil {
+		return nil, err
+	}
+	return c.current().Leaf.DNSNames, nil
+}
+
+// Certify writes a self-signed certificate, if the settings name its files. It is good for loopback, for
 // the hosts of this machine's API and peer addresses, and for hosts.
 func (d Dir) Certify(c *Config, hosts []string) error {
-	if c.API.TLSCert == "" {
+	if c.API.TLSCert != selfSignedCert || c.API.TLSKey != selfSignedKey {
 		return nil
 	}
 	apiHost, _, _ := net.SplitHostPort(c.API.Listen)
@@ -61,16 +79,4 @@ func (d Dir) Certify(c *Config, hosts []string) error {
 		writeFile(d.Path(c.API.TLSKey), pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: keyDER})),
 		writeFile(d.Path(c.API.TLSCert), pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: certDER})),
 	)
-}
-
-// TLS reads the API's certificate and key. It returns nil if the settings name none.
-func (d Dir) TLS(settings API) (*tls.Config, error) {
-	if settings.TLSCert == "" {
-		return nil, nil
-	}
-	pair, err := tls.LoadX509KeyPair(d.Path(settings.TLSCert), d.Path(settings.TLSKey))
-	if err := cmp.Or(err, checkPrivate(d.Path(settings.TLSKey))); err != nil {
-		return nil, fmt.Errorf("api.tls_cert and api.tls_key: %w", err)
-	}
-	return &tls.Config{Certificates: []tls.Certificate{pair}, NextProtos: []string{"h2", "http/1.1"}}, nil
 }

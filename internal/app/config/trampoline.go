@@ -4,9 +4,9 @@ import (
 	"cmp"
 	"math"
 
-	"harborlane.example/spliced/internal/bolt3"
-	"harborlane.example/spliced/internal/ln"
-	"harborlane.example/spliced/internal/risk"
+	"harborlane.example/spliced/internal/base/ln"
+	"harborlane.example/spliced/internal/bolt/bolt3"
+	"harborlane.example/spliced/internal/money/risk"
 )
 
 // Trampoline says whether a hub pays any invoice for its peers, and for how much.

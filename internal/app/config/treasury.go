@@ -6,8 +6,8 @@ import (
 	"slices"
 	"time"
 
-	"harborlane.example/spliced/internal/ln"
-	"harborlane.example/spliced/internal/treasury"
+	"harborlane.example/spliced/internal/base/ln"
+	"harborlane.example/spliced/internal/money/treasury"
 )
 
 // Treasury has the rules by which a hub splices its own money into and out of its customers' channels.
@@ -19,6 +19,10 @@ type Treasury struct {
 	ReclaimKeepSat int64   `toml:"reclaim_keep_sat"`
 	ReclaimMinSat  int64   `toml:"reclaim_min_sat"`
 	TopUps         []TopUp `toml:"top_up"`
+	// SweepTo, if set, gets all but SweepKeepSat whenever the wallet can spend over SweepAboveSat.
+	SweepTo       string `toml:"sweep_to"`
+	SweepAboveSat int64  `toml:"sweep_above_sat"`
+	SweepKeepSat  int64  `toml:"sweep_keep_sat"`
 }
 
 // TopUp is one treasury.TopUp.

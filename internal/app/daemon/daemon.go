@@ -4,11 +4,11 @@ package daemon
 import (
 	"cmp"
 	"context"
-	"crypto/tls"
 	"errors"
 	"fmt"
 	"log/slog"
 	"net"
+	"syscall"
 	"time"
 
 	"harborlane.example/spliced/internal/app/api"
@@ -16,7 +16,7 @@ import (
 	"harborlane.example/spliced/internal/app/machine"
 	"harborlane.example/spliced/internal/app/monitor"
 	"harborlane.example/spliced/internal/app/statuspage"
-	"harborlane.example/spliced/internal/op"
+	"harborlane.example/spliced/internal/contract/op"
 )
 
 // drainTimeout is how long API callers have to read their last answers at a stop.
@@ -25,11 +25,14 @@ const drainTimeout = 5 * time.Second
 // noticeTimeout is how long a server waits for its peers at a stop.
 const noticeTimeout = 3 * time.Second
 
+// A machine that fails within shortRun of its start may do so at every start, and never read the chain.
+const shortRun = time.Minute
+
 // Setup is all that a directory says about the process that runs it.
 type Setup struct {
 	machine.Setup
-	tokens []string
-	tls    *tls.Config
+	tokens      []string
+	certificate *config.Certificate
 }
 
 // Load checks the settings, the secrets and whose data it is.
@@ -42,7 +45,7 @@ func Load(dir config.Dir, password config.Password) (s Setup, err error) {
 	if err != nil {
 		return s, err
 	}
-	s.tls, err = dir.TLS(s.Config.API)
+	s.certificate, err = dir.Certificate(s.Config.API)
 	return s, err
 }
 
@@ -59,7 +62,7 @@ type Daemon struct {
 func (s Setup) Start(ctx context.Context, log *slog.Logger, observer op.Observer) (_ *Daemon, err error) {
 	d := &Daemon{setup: s, metrics: monitor.NewMetrics(), log: log}
 	s.Locked = func() (err error) {
-		d.listener, err = api.Listen(s.Config.API.Listen, s.tls)
+		d.listener, err = api.Listen(s.Config.API.Listen, s.certificate.TLS())
 		if err != nil {
 			return fmt.Errorf("api.listen: %w", err)
 		}
@@ -76,6 +79,9 @@ func (s Setup) Start(ctx context.Context, log *slog.Logger, observer op.Observer
 		if d.listener != nil {
 			d.listener.Close()
 		}
+		if errors.Is(err, syscall.ENOSPC) {
+			s.PunishOnce(ctx, log)
+		}
 		return nil, err
 	}
 	return d, nil
@@ -90,7 +96,7 @@ func (d *Daemon) routes() []api.Route {
 	routes := []api.Route{
 		{Pattern: "GET /healthz", Handler: monitor.Health(), Public: true},
 		{Pattern: "GET /readyz", Handler: monitor.Readiness(n), Public: true},
-		{Pattern: "GET /metrics", Handler: d.metrics.Handler(n)},
+		{Pattern: "GET /metrics", Handler: d.metrics.Handler(n, d.setup.certificate.Expiry)},
 	}
 	if d.setup.Config.Role != config.Hub {
 		return routes
@@ -101,14 +107,20 @@ func (d *Daemon) routes() []api.Route {
 		api.Route{Pattern: "GET /page.js", Handler: statuspage.Shell(), Public: true},
 		api.Route{Pattern: "GET /status", Handler: statuspage.Body(n)},
 		api.Route{Pattern: "GET /funds", Handler: statuspage.Funds(n)},
-		api.Route{Pattern: "GET /search", Handler: statuspage.Search(n)},
+		api.Route{Pattern: "GET /report", Handler: statuspage.Report(n, api.AwaitExportTurn)},
+		api.Route{Pattern: "GET /search", Handler: statuspage.Search(n, api.CheckForwardsRight)},
 	)
 }
 
 // Serve opens the API at once, so that a machine which waits for the others can say why. It stops the
 // machine before it returns, and returns nil only if that was because ctx ended.
 func (d *Daemon) Serve(ctx context.Context) (err error) {
-	defer func() { err = cmp.Or(err, d.Close()) }()
+	defer func(ctx context.Context, began time.Time) {
+		err = cmp.Or(err, d.Close())
+		if d.Host.Err() != nil && time.Since(began) < shortRun {
+			d.setup.PunishOnce(ctx, d.log)
+		}
+	}(ctx, time.Now())
 	defer d.listener.Close()
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
@@ -116,6 +128,7 @@ func (d *Daemon) Serve(ctx context.Context) (err error) {
 	server := api.NewServer(ctx, d.Node, d.setup.tokens, d.log, d.routes()...)
 	failed := make(chan error, 1)
 	go func() { failed <- server.Serve(d.listener) }()
+	go monitor.WarnOfMemory(ctx, d.log)
 	go api.DeliverWebhooks(ctx, d.Node, d.setup.tokens...)
 	d.log.Info("started", "node_id", d.Node.ID().String(), "role", c.Role, "machine", c.Cluster.Self, "api", c.API.Listen, "listen", c.Peer.Listen)
 	go func() {

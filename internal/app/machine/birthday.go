@@ -9,11 +9,12 @@ import (
 	"time"
 
 	"harborlane.example/spliced/internal/app/config"
-	"harborlane.example/spliced/internal/bolt3"
+	"harborlane.example/spliced/internal/bolt/bolt3"
+	"harborlane.example/spliced/internal/bolt/keys"
 	"harborlane.example/spliced/internal/chain"
 	"harborlane.example/spliced/internal/chain/electrum"
-	"harborlane.example/spliced/internal/curve"
-	"harborlane.example/spliced/internal/keys"
+	"harborlane.example/spliced/internal/crypto/curve"
+	"harborlane.example/spliced/internal/groups/recovery/channels"
 )
 
 const (
@@ -43,7 +44,7 @@ func RestoreHeight(ctx context.Context, cfg *config.Config, seed keys.Root) (hei
 		return given, true, nil // A height is also given for a restore with no server in reach.
 	}
 	defer source.Close()
-	first, answered := firstUse(ctx, cfg, seed, source)
+	first, answered := firstUse(ctx, cfg, seed, source, given)
 	if served, err := firstServed(ctx, source, first, given); err != nil || served > first {
 		return given, true, nil
 	}
@@ -53,11 +54,22 @@ func RestoreHeight(ctx context.Context, cfg *config.Config, seed keys.Root) (hei
 // restoreHeight is that of a start, which makes the check that init could not.
 func (s Setup) restoreHeight(ctx context.Context, source Chain, log *slog.Logger) (int64, error) {
 	height, unchecked := s.Dir.RestoreHeight(s.Config)
+	if height == 0 && s.Dir.SeedMayBeUsed() {
+		used, err := s.usedBefore(ctx, source)
+		if err != nil {
+			return 0, fmt.Errorf("cannot ask the chain server whether the seed has been used; start again: %w", err)
+		}
+		if used == 0 {
+			return 0, s.Dir.CheckedRestoreHeight(0, 0, false)
+		}
+		log.Warn("the seed may have had a node before, so this one is restored from it")
+		height, unchecked = used, true
+	}
 	if !unchecked {
 		return height, nil
 	}
 	given := height
-	height, _ = firstUse(ctx, s.Config, s.seed, source) // A server that is in reach and refuses may do so for good.
+	height, _ = firstUse(ctx, s.Config, s.seed, source, given) // A server that is in reach and refuses may do so for good.
 	if tip := source.Tip().Height; height > int64(tip)+1 {
 		return 0, fmt.Errorf("the chain server is at height %d, so it cannot check wallet.restore_height yet; start again once it has caught up", tip)
 	}
@@ -65,13 +77,45 @@ func (s Setup) restoreHeight(ctx context.Context, source Chain, log *slog.Logger
 	if err := cmp.Or(err, ctx.Err()); err != nil {
 		return 0, fmt.Errorf("cannot check wallet.restore_height with the chain server; start again: %w", err)
 	}
-	if served > height {
+	pruned := served > height
+	if pruned {
 		log.Warn("the chain server lacks the first blocks since the seed's birthday; to find any coins in them, restore again with a server that has them",
 			"birthday_height", height, "oldest_served", served, "read_from", given)
 		// The oldest block is the next to be pruned, and a node that still needs it then is stuck.
 		height = given
 	}
-	return height, s.Dir.CheckedRestoreHeight(given, height)
+	return height, s.Dir.CheckedRestoreHeight(s.Config.Wallet.RestoreHeight, height, pruned)
+}
+
+// usedBefore returns a height by which a seed that was passed off as new may have had money, or zero. An app that has been installed again
+// finds its words in the key store and no directory. A light phone can ask its servers, and any other has only the birthday to go by.
+func (s Setup) usedBefore(ctx context.Context, source Chain) (int64, error) {
+	tip := source.Tip().Height
+	if tip == 0 { // A node that begins with no server reads the whole chain.
+		return 0, nil
+	}
+	if light, ok := source.(*electrum.Client); ok {
+		ctx, cancel := context.WithTimeout(ctx, firstUsePatience)
+		defer cancel()
+		paid, err := light.QuickFirstUse(ctx, firstScripts(s.Config, s.seed))
+		return int64(min(paid, tip)), err
+	}
+	if made, _ := s.Dir.Made(); hasBirthday(s.Config, s.seed) && made.Sub(s.seed.Birthday()) > birthdaySlack {
+		return int64(tip), nil
+	}
+	return 0, nil
+}
+
+// firstScripts returns those that a phone's first money is paid to: its first addresses, and its balance in a peer's commitment.
+func firstScripts(cfg *config.Config, seed keys.Root) [][]byte {
+	ring := seed.Ring(cfg.Consensus())
+	scripts := channels.PhonePayouts(ring)
+	for index := range uint32(firstAddresses) {
+		for _, change := range []bool{false, true} {
+			scripts = append(scripts, bolt3.KeyOutput(curve.Public(ring.Wallet(change, index))))
+		}
+	}
+	return scripts
 }
 
 // firstServed raises a height past the blocks that a Bitcoin node has pruned, but not past the given one.
@@ -90,20 +134,13 @@ func hasBirthday(cfg *config.Config, seed keys.Root) bool {
 	return !seed.Birthday().IsZero() && cfg.Consensus().Public()
 }
 
-// firstUse returns the earliest of the given height, that of the seed's birthday, and that at which a light phone's servers list its first addresses as paid.
-func firstUse(ctx context.Context, cfg *config.Config, seed keys.Root, source Chain) (height int64, answered bool) {
+// firstUse returns the earliest of the given height, that of the seed's birthday, and that at which a light phone's servers list its first scripts as paid.
+func firstUse(ctx context.Context, cfg *config.Config, seed keys.Root, source Chain, given int64) (height int64, answered bool) {
 	ctx, cancel := context.WithTimeout(ctx, firstUsePatience)
 	defer cancel()
-	height, answered = cfg.Wallet.RestoreHeight, true
+	height, answered = given, true
 	if light, ok := source.(*electrum.Client); ok {
-		var scripts [][]byte
-		ring := seed.Ring(cfg.Consensus())
-		for index := range uint32(firstAddresses) {
-			for _, change := range []bool{false, true} {
-				scripts = append(scripts, bolt3.KeyOutput(curve.Public(ring.Wallet(change, index))))
-			}
-		}
-		paid, err := light.FirstUse(ctx, scripts) // One server's answer is better than none.
+		paid, err := light.FirstUse(ctx, firstScripts(cfg, seed)) // One server's answer is better than none.
 		height, answered = min(height, cmp.Or(int64(paid), height)), err == nil
 	}
 	if hasBirthday(cfg, seed) {

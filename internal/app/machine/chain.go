@@ -44,7 +44,7 @@ func dialChain(ctx context.Context, cfg *config.Config, log *slog.Logger, offlin
 	}
 	// Such a node would read no block until then, and show an empty wallet as the truth.
 	sight := source.Lookout().Sight(time.Now())
-	if from, tip := cfg.Wallet.RestoreHeight, source.Tip().Height; from > int64(tip)+1 && sight.Blind == "" && !sight.Waking {
+	if from, tip := cfg.Wallet.RestoreHeight, source.Tip().Height; from > int64(tip)+1 && sight.ChainUnsynced == "" && !sight.Waking {
 		source.Close()
 		return nil, fmt.Errorf("wallet.restore_height %d is past the chain's tip, %d: set it from before the node's first coin or channel", from, tip)
 	}

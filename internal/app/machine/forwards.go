@@ -9,8 +9,8 @@ import (
 	"harborlane.example/spliced/internal/app/config"
 	"harborlane.example/spliced/internal/cluster/replica"
 	"harborlane.example/spliced/internal/cluster/replica/core"
-	"harborlane.example/spliced/internal/forwards/archive"
-	"harborlane.example/spliced/internal/groups/keyspace"
+	"harborlane.example/spliced/internal/contract/keyspace"
+	"harborlane.example/spliced/internal/groupkit/forwards/archive"
 )
 
 // newArchive returns a hub's archive of forwards, if it keeps one, and the Tap that feeds it.
@@ -22,7 +22,7 @@ func (s Setup) newArchive() (*archive.Archive, core.Tap) {
 	return a, core.Tap{Key: keyspace.LatestForwards[0], Take: func(id replica.GroupID, batch []byte) { a.Append(id.Index, batch) }, Flush: a.Sync}
 }
 
-// startArchive has the archive give up its space well before the machine would refuse payments for want of it.
+// startArchive has the archive stop growing well before the machine would refuse payments for want of space.
 func (s Setup) startArchive(m *Machine, log *slog.Logger) {
 	if m.archive == nil {
 		return

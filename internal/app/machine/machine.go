@@ -16,14 +16,15 @@ import (
 	"harborlane.example/spliced/internal/app/config"
 	"harborlane.example/spliced/internal/app/node"
 	"harborlane.example/spliced/internal/app/release"
+	"harborlane.example/spliced/internal/base/ln"
+	"harborlane.example/spliced/internal/bolt/keys"
 	"harborlane.example/spliced/internal/chain"
-	"harborlane.example/spliced/internal/channel"
 	"harborlane.example/spliced/internal/cluster/replica"
-	"harborlane.example/spliced/internal/forwards/archive"
-	"harborlane.example/spliced/internal/keys"
-	"harborlane.example/spliced/internal/ln"
-	"harborlane.example/spliced/internal/op"
-	"harborlane.example/spliced/internal/settlement"
+	"harborlane.example/spliced/internal/contract/op"
+	"harborlane.example/spliced/internal/groupkit/forwards/archive"
+	"harborlane.example/spliced/internal/keeper/vault/marks"
+	"harborlane.example/spliced/internal/protocol/channel"
+	"harborlane.example/spliced/internal/protocol/settlement"
 	"harborlane.example/spliced/internal/sys/gctuner"
 	"harborlane.example/spliced/internal/sys/socket"
 )
@@ -84,6 +85,8 @@ type Machine struct {
 	lookout atomic.Pointer[chain.Lookout]
 	// endWait stops what waits for the first start to be complete.
 	endWait func()
+	// endTelling stops the calls to a vault that the node has left.
+	endTelling func()
 }
 
 // Start does not wait for the node's groups to have leaders. ctx bounds only the start.
@@ -96,6 +99,7 @@ func (s Setup) Start(ctx context.Context, log *slog.Logger, observer op.Observer
 	hw := s.Hardware
 	settings.FS, settings.Listener, settings.Dial, settings.Workers, settings.Log = hw.Disk, hw.Mesh, hw.DialMesh, hw.Workers, log
 	settings.StateFS, settings.Release, settings.Unattended = hw.StateDisk, release.Version(), s.InApp
+	settings.Ballast = s.Config.Role == config.Hub
 	if s.Dir.Contains(settings.StateDir) {
 		log.Warn("state_dir is inside the node's directory, so the freshness mark cannot show a restore of all of it", "state_dir", settings.StateDir)
 	}
@@ -105,6 +109,10 @@ func (s Setup) Start(ctx context.Context, log *slog.Logger, observer op.Observer
 	}
 	if s.Config.Role == config.Hub {
 		gctuner.Keep(gctuner.ForHub(runtime.GOMAXPROCS(0)))
+	}
+	if address, named := s.Config.Vault.Named(); named && !s.Config.ShipsToVault() {
+		network := s.Config.Consensus()
+		settings.MarkKeeper = marks.New(address, s.Config.Vault.Token, network, s.seed.Ring(network), settings.Self)
 	}
 	history, tap := s.newArchive()
 	settings.Tap = tap
@@ -132,7 +140,7 @@ func (s Setup) Start(ctx context.Context, log *slog.Logger, observer op.Observer
 		_ = m.closeHost() // The first error says more.
 		return nil, err
 	}
-	m.endWait = m.awaitFirstStart(log)
+	m.endWait, m.endTelling = m.awaitFirstStart(log), s.tellFormer(log)
 	return m, nil
 }
 
@@ -173,6 +181,7 @@ func (s Setup) offline(host *replica.Host) *chain.Offline {
 		return nil
 	case host.FirstRun():
 		after = 20 * time.Second
+	case s.Config.Chain.Light(): // It starts at once, from its stored headers.
 	default:
 		after = time.Second
 	}
@@ -182,6 +191,7 @@ func (s Setup) offline(host *replica.Host) *chain.Offline {
 // Close stops the machine.
 func (m *Machine) Close() error {
 	m.endWait()
+	m.endTelling()
 	m.Node.Close()
 	m.chain.Close()
 	return m.closeHost()
@@ -191,11 +201,11 @@ func (m *Machine) Close() error {
 func NodeConfig(c *config.Config, seed keys.Root) node.Config {
 	cfg := node.Config{
 		Ring: seed.Ring(c.Consensus()), Params: c.Consensus().Params, Shards: c.Shards, NoAutoSplit: !c.AutoSplit,
-		Policy: c.Policy(), FormerDelta: c.FormerDelta(), Trampoline: c.TrampolinePrice(), PeerAddrs: c.PeerAddrs(), HoldFor: c.Forwarding.Hold(),
-		Onions: c.Peer.Onions, AlwaysOn: c.Peer.AlwaysOn, NoForwards: c.Forwarding.Refuse, Birth: int32(c.Wallet.RestoreHeight), AnchorReserve: ln.Sat(c.Wallet.AnchorReserveSat),
+		Policy: c.Policy(), FormerDelta: c.FormerDelta(), StrictDelta: c.Forwarding.StrictExpiryDelta, Trampoline: c.TrampolinePrice(), PeerAddrs: c.PeerAddrs(), HoldFor: c.Forwarding.Hold(),
+		Onions: c.Peer.Onions, AlwaysOn: c.Peer.AlwaysOn, NoForwards: !c.Forwards(), Birth: int32(c.Wallet.RestoreHeight), AnchorReserve: ln.Sat(c.Wallet.AnchorReserveSat),
 		Fees:      settlement.Fees{Budget: ln.Sat(c.Settlement.FeeBudgetSat), Deadline: int32(c.Settlement.DeadlineBlocks)},
 		Strangers: c.Risk.Strangers(), RenewAfter: uint64(c.Risk.RenewAfterHTLCs), Named: c.Named(), Announce: c.Peer.Announcement(), StandardOnly: c.Peer.StandardOnly,
-		PrivateLNURLHosts: c.LNURL.PrivateHosts,
+		PrivateLNURLHosts: c.LNURL.PrivateHosts, RequireHistory: c.API.RequireHistory, Tower: c.Watchtower(), AllowedScripts: c.AllowedScripts(),
 		Accept: channel.Acceptance{
 			NoOpens: !c.Accept.Opens, OpensFrom: c.Accept.Peers(), NoStandardSplices: !c.Accept.StandardSplices,
 			MinCapacity: ln.Sat(c.Accept.MinChannelSat), MaxCapacity: ln.Sat(c.Accept.MaxChannelSat),
@@ -203,7 +213,7 @@ func NodeConfig(c *config.Config, seed keys.Root) node.Config {
 	}
 	if c.Role == config.Hub {
 		cfg.Coordinator, cfg.SettleEvery, cfg.MaxMembers = true, c.Settlement.Every.Duration(), c.Settlement.MaxMembers
-		cfg.Treasury = c.Treasury.Rules()
+		cfg.Treasury, cfg.Sweep = c.Treasury.Rules(), c.Sweep()
 		cfg.SettleWait, cfg.Sell = c.Settlement.Wait(), c.Liquidity.Terms()
 	}
 	return cfg
@@ -212,11 +222,15 @@ func NodeConfig(c *config.Config, seed keys.Root) node.Config {
 func (s Setup) startNode(ctx context.Context, m *Machine, log *slog.Logger, observer op.Observer) (*node.Node, error) {
 	c := s.Config
 	cfg := NodeConfig(c, s.seed)
+	cfg.ReadPrices = s.Dir.Prices
 	birth, err := s.restoreHeight(ctx, m.chain, log)
 	if err != nil {
 		return nil, err
 	}
-	cfg.Birth = int32(birth)
+	cfg.Birth, cfg.UnreadBlocks = int32(birth), s.Dir.LeavesBlocksUnread(birth, hasBirthday(c, s.seed))
+	if cfg.Vault, err = s.enrol(); err != nil {
+		return nil, err
+	}
 	if made, fresh := s.Dir.Made(); m.Host.FirstRun() && !fresh {
 		cfg.MayBeCopy, cfg.FirstHeight = true, m.chain.HeightSince(ctx, made)
 	}

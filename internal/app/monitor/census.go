@@ -8,7 +8,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"harborlane.example/spliced/internal/app/node"
-	"harborlane.example/spliced/internal/ln"
+	"harborlane.example/spliced/internal/base/ln"
 )
 
 const (
@@ -79,6 +79,7 @@ func (c *censor) Collect(to chan<- prometheus.Metric) {
 		collectMoney(to, c.last)
 		collectRoutingPeers(to, c.last)
 		collectChannels(to, c.last)
+		collectWebhooks(to, c.last.Webhooks)
 	}
 }
 

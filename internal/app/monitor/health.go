@@ -34,7 +34,7 @@ func Readiness(n *node.Node) http.Handler {
 			ready.Store(led > 0 && led == len(groups))
 		})
 		// The reason itself can name hosts, so it is kept for callers with a token.
-		if blind := n.Sight().Blind; blind != "" {
+		if blind := n.Sight().ChainUnsynced; blind != "" {
 			http.Error(w, fmt.Sprintf("the chain cannot be seen (%s); see `spliced info`", blind), http.StatusServiceUnavailable)
 			return
 		}

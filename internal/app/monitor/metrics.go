@@ -13,12 +13,12 @@ import (
 
 	"harborlane.example/spliced/internal/app/node"
 	"harborlane.example/spliced/internal/app/release"
+	"harborlane.example/spliced/internal/base/format"
 	"harborlane.example/spliced/internal/chain"
 	"harborlane.example/spliced/internal/cluster/replica/balance"
 	"harborlane.example/spliced/internal/cluster/replica/core"
-	"harborlane.example/spliced/internal/format"
-	"harborlane.example/spliced/internal/meter"
-	"harborlane.example/spliced/internal/op"
+	"harborlane.example/spliced/internal/contract/meter"
+	"harborlane.example/spliced/internal/contract/op"
 )
 
 // Metrics counts a node's events, and reads the rest from the node at each scrape.
@@ -68,9 +68,9 @@ func (m *Metrics) Observe(event any) {
 }
 
 // Handler serves the metrics.
-func (m *Metrics) Handler(n *node.Node) http.Handler {
+func (m *Metrics) Handler(n *node.Node, certificateExpiry func() time.Time) http.Handler {
 	registry := prometheus.NewRegistry()
-	registry.MustRegister(m.splices, m.settlements, m.payments, m.wakes, m.pauses, scraper{n}, &censor{node: n},
+	registry.MustRegister(m.splices, m.settlements, m.payments, m.wakes, m.pauses, scraper{n}, &censor{node: n}, upkeep{n, certificateExpiry},
 		collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	return promhttp.HandlerFor(registry, promhttp.HandlerOpts{MaxRequestsInFlight: 4})
 }
@@ -86,11 +86,13 @@ func (s scraper) Collect(to chan<- prometheus.Metric) {
 	}
 	cluster := s.node.Cluster()
 	roles := map[core.Role]int{core.Leader: 0, core.Follower: 0, core.Waiting: 0, core.Copying: 0, core.Elsewhere: 0}
-	leaderless, blocked, sidelining := 0, 0, 0
+	leaderless, blocked, sidelining, damaged, backfilling := 0, 0, 0, 0, 0
 	for _, g := range cluster.Groups {
 		roles[g.Role]++
 		leaderless += count(g.Leader < 0)
 		blocked += count(g.Blocked)
+		damaged += count(g.Damaged)
+		backfilling += count(g.LacksHistory)
 		sidelining += count(g.Membership.Sidelined() != core.Nobody)
 	}
 	for role, n := range roles {
@@ -98,6 +100,8 @@ func (s scraper) Collect(to chan<- prometheus.Metric) {
 	}
 	gauge("spliced_groups_without_leader", "Groups for which this machine knows no leader.", nil, leaderless)
 	gauge("spliced_groups_blocked", "Groups that have no safe way on until a machine returns or the operator acts.", nil, blocked)
+	gauge("spliced_groups_damaged", "Groups whose replica on this machine is damaged, and awaits repair.", nil, damaged)
+	gauge("spliced_groups_backfilling", "Groups in which this machine votes, and has yet to copy the penalty history.", nil, backfilling)
 	gauge("spliced_groups_with_sidelined", "Groups that have sidelined a silent machine.", nil, sidelining)
 	gauge("spliced_groups_under_replicated", "Groups with fewer replicas than the operator has asked for.", nil, cluster.Shortfall.UnderReplicated)
 	gauge("spliced_groups_zone_majority", "Groups that have a majority in one zone.", nil, cluster.Shortfall.ZoneMajority)
@@ -132,11 +136,14 @@ func (s scraper) Collect(to chan<- prometheus.Metric) {
 	gauge("spliced_block_height", "The chain server's tip.", nil, int(s.node.Info().Height))
 	gauge("spliced_blocks_behind", "Blocks of the chain server's that a group which this machine leads has not read.", nil, int(s.node.Unread()))
 	sight := s.node.Sight()
-	for _, kind := range chain.Blindnesses {
+	for _, kind := range chain.UnsyncedCauses {
 		gauge("spliced_chain_blind", "1 while this machine cannot see the chain for that reason, and takes no new payment.",
-			prometheus.Labels{"reason": string(kind)}, count(sight.Blind == kind))
+			prometheus.Labels{"reason": string(kind)}, count(sight.ChainUnsynced == kind))
 	}
 	collectMachine(to, s.node)
+	collectMemory(to)
+	collectFaults(to, s.node)
+	collectOnionMessages(to, s.node.OnionMessages())
 	if g, err := s.node.Graph(); err == nil {
 		collectGraph(to, g.Status())
 	}
@@ -159,7 +166,11 @@ func collectMachine(to gauges, n *node.Node) {
 	to.set("spliced_disk_size_bytes", "The size of the data directory's file system.", nil, float64(space.Size))
 	to.set("spliced_disk_free_bytes", "What is free of it.", nil, float64(space.Free))
 	to.set("spliced_disk_needed_bytes", "With less than this free, the machine takes no new payment.", nil, float64(space.Needed))
+	if n.Info().Coordinator {
+		to.set("spliced_disk_ballast_bytes", "What a hub's machine has set aside there, to start again if the disk fills.", nil, float64(space.Ballast))
+	}
 	to.set("spliced_short_of_disk", "1 while this machine refuses new payments for want of disk space.", nil, float64(count(n.ShortOfSpace())))
+	to.set("spliced_remote_mark_failing", "1 while this machine cannot reach its freshness mark in the vault.", nil, float64(count(n.RemoteMarkFailing())))
 	limit, refused := n.Admission()
 	to.set("spliced_admission_limit", "The payments that this machine lets be in flight while it is overloaded, and otherwise 0.", nil, float64(limit))
 	refusals := prometheus.NewDesc("spliced_admission_refusals_total", "Requests to pay that it refused because that limit was reached.", nil, nil)

@@ -3,7 +3,7 @@ package monitor
 import (
 	"github.com/prometheus/client_golang/prometheus"
 
-	"harborlane.example/spliced/internal/meter"
+	"harborlane.example/spliced/internal/contract/meter"
 )
 
 // collectPayer reports on the payments that a hub sends in parts.

@@ -2,13 +2,15 @@ package node
 
 import (
 	"context"
+	"net"
 	"net/netip"
 	"slices"
+	"strings"
 
-	"harborlane.example/spliced/internal/htlc"
-	"harborlane.example/spliced/internal/lnwire"
-	"harborlane.example/spliced/internal/op"
-	"harborlane.example/spliced/internal/risk"
+	"harborlane.example/spliced/internal/bolt/lnwire"
+	"harborlane.example/spliced/internal/contract/htlc"
+	"harborlane.example/spliced/internal/contract/op"
+	"harborlane.example/spliced/internal/money/risk"
 )
 
 // Announce is what a node with public channels tells the network about itself.
@@ -16,6 +18,18 @@ type Announce struct {
 	Alias lnwire.NodeAlias
 	// Addrs are where other nodes reach it. With none, it gives the address of each machine.
 	Addrs []string
+}
+
+// HasDNSName reports whether an address could be pointed at another host.
+func HasDNSName(addr string) bool {
+	host, _, err := net.SplitHostPort(addr)
+	_, notIP := netip.ParseAddr(host)
+	return err == nil && notIP != nil && strings.Contains(host, ".") && !strings.HasSuffix(host, ".onion")
+}
+
+// dnsNames returns the announced addresses by which a phone can find the hub when every machine that it knew is gone.
+func (n *Node) dnsNames() []string {
+	return slices.DeleteFunc(slices.Clone(n.cfg.Announce.Addrs), func(addr string) bool { return !HasDNSName(addr) })
 }
 
 // describe returns the node_announcement for the control group to sign, or nil if none should be.

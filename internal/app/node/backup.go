@@ -4,18 +4,30 @@ import (
 	"context"
 	"io"
 	"net"
+	"time"
 
-	"harborlane.example/spliced/internal/backup"
+	"harborlane.example/spliced/internal/base/codec"
+	"harborlane.example/spliced/internal/cluster/backup"
 	"harborlane.example/spliced/internal/cluster/mesh"
 	"harborlane.example/spliced/internal/cluster/store"
-	"harborlane.example/spliced/internal/codec"
-	"harborlane.example/spliced/internal/groups/group"
-	"harborlane.example/spliced/internal/groups/keyspace"
-	"harborlane.example/spliced/internal/groups/move"
+	"harborlane.example/spliced/internal/contract/group"
+	"harborlane.example/spliced/internal/contract/keyspace"
+	"harborlane.example/spliced/internal/contract/op"
+	"harborlane.example/spliced/internal/groupkit/move"
 )
 
 // Backup writes a backup file of the whole node, which goes on serving.
-func (n *Node) Backup(ctx context.Context, out io.Writer) error { return n.backedUp().Write(ctx, out) }
+func (n *Node) Backup(ctx context.Context, out io.Writer) error {
+	began := op.Unix(time.Now())
+	if err := n.backedUp().Write(ctx, out); err != nil {
+		return err
+	}
+	n.lastBackup.Store(uint32(began))
+	return nil
+}
+
+// LastBackup is when the last whole backup that this process has written began, or zero.
+func (n *Node) LastBackup() op.UnixTime { return op.UnixTime(n.lastBackup.Load()) }
 
 // serveBackups gives this machine's groups to a backup that another is taking.
 func (n *Node) serveBackups(running context.Context) {

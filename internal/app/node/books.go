@@ -6,13 +6,12 @@ import (
 	"slices"
 	"time"
 
-	"harborlane.example/spliced/internal/books"
-	"harborlane.example/spliced/internal/format"
-	"harborlane.example/spliced/internal/groups/feed"
-	"harborlane.example/spliced/internal/groups/group"
-	"harborlane.example/spliced/internal/groups/slot"
-	"harborlane.example/spliced/internal/ledger"
-	"harborlane.example/spliced/internal/op"
+	"harborlane.example/spliced/internal/app/books"
+	"harborlane.example/spliced/internal/contract/group"
+	"harborlane.example/spliced/internal/contract/op"
+	"harborlane.example/spliced/internal/contract/slot"
+	"harborlane.example/spliced/internal/groupkit/feed"
+	"harborlane.example/spliced/internal/money/ledger"
 )
 
 // readPatience is how long an export waits for each of its reads.
@@ -102,7 +101,7 @@ func (s booksSource) rows(ctx context.Context, slots slot.Set, r *op.ListRows) (
 	pages, err := onOneMap(ctx, s.node, func(m *slot.Map) ([]*op.Rows, error) {
 		return fanOut(ctx, m.OwnersOf(slots), func(ctx context.Context, to group.Index) (*op.Rows, error) {
 			request, merged := *r, !slots.Covers(m.Slots(to))
-			if merged && format.Active() >= 8 {
+			if merged {
 				request.Slots = slots
 			}
 			page, err := callScoped[op.Rows](ctx, s.node, m, to, &request)

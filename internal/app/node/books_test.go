@@ -5,8 +5,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"harborlane.example/spliced/internal/groups/group"
-	"harborlane.example/spliced/internal/ledger"
+	"harborlane.example/spliced/internal/contract/group"
+	"harborlane.example/spliced/internal/money/ledger"
 )
 
 func TestAMergeDuringAnExportChangesNoRow(t *testing.T) {

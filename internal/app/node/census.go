@@ -3,11 +3,11 @@ package node
 import (
 	"context"
 
+	"harborlane.example/spliced/internal/base/ln"
 	"harborlane.example/spliced/internal/cluster/replica"
-	"harborlane.example/spliced/internal/groups/group"
-	"harborlane.example/spliced/internal/ln"
-	"harborlane.example/spliced/internal/op"
-	"harborlane.example/spliced/internal/risk"
+	"harborlane.example/spliced/internal/contract/group"
+	"harborlane.example/spliced/internal/contract/op"
+	"harborlane.example/spliced/internal/money/risk"
 )
 
 // Census is the state of the whole node, for monitoring.
@@ -21,6 +21,9 @@ type Census struct {
 	StrangerLimit, PayeeLimit ln.Sat
 	// Settlements has the open ones. It is nil unless the node is a hub.
 	Settlements *op.Settlements
+	Webhooks    []op.Webhook
+	// UnreadBelow is as in Balance.
+	UnreadBelow int32
 }
 
 // Census costs the shards a look at each channel that is in memory.
@@ -29,7 +32,7 @@ func (n *Node) Census(ctx context.Context) (*Census, error) {
 	if err != nil {
 		return nil, err
 	}
-	c := &Census{Census: op.NewCensus(wallet.Height), Wallet: wallet, WantedReserve: n.cfg.AnchorReserve}
+	c := &Census{Census: op.NewCensus(wallet.Height), Wallet: wallet, WantedReserve: n.cfg.AnchorReserve, UnreadBelow: n.unreadBelow()}
 	c.StrangerLimit, c.PayeeLimit = n.cfg.Strangers.Most(risk.Plain), n.cfg.Strangers.Most(risk.Windowed)
 	shards, err := callShards[op.Census](ctx, n, &op.GetCensus{})
 	if err != nil {
@@ -41,6 +44,11 @@ func (n *Node) Census(ctx context.Context) (*Census, error) {
 	if c.Recovery, err = n.Recovery(ctx); err != nil {
 		return nil, err
 	}
+	hooks, err := n.GetWebhooks(ctx, &op.GetWebhooks{})
+	if err != nil {
+		return nil, err
+	}
+	c.Webhooks = hooks.Webhooks
 	if n.cfg.Coordinator {
 		c.Settlements, err = n.ListSettlements(ctx, &op.ListSettlements{OpenOnly: true})
 	}
@@ -52,6 +60,9 @@ func (n *Node) LeadsControl() bool { return n.leadsHere(group.Control) }
 
 // Space describes this machine's disk.
 func (n *Node) Space() replica.Space { return n.cfg.Host.Space() }
+
+// RemoteMarkFailing reports whether this machine should keep its freshness mark in a vault, and cannot.
+func (n *Node) RemoteMarkFailing() bool { return n.cfg.Host.RemoteMarkFailing() }
 
 // ShortOfSpace reports whether this machine refuses new payments for want of disk space.
 func (n *Node) ShortOfSpace() bool { return n.cfg.Host.ShortOfSpace() }

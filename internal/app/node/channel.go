@@ -7,11 +7,14 @@ import (
 	"fmt"
 	"slices"
 
-	"harborlane.example/spliced/internal/groups/group"
-	"harborlane.example/spliced/internal/groups/refusal"
-	"harborlane.example/spliced/internal/groups/slot"
-	"harborlane.example/spliced/internal/ln"
-	"harborlane.example/spliced/internal/op"
+	"github.com/btcsuite/btcd/txscript/v2"
+
+	"harborlane.example/spliced/internal/base/format"
+	"harborlane.example/spliced/internal/base/ln"
+	"harborlane.example/spliced/internal/contract/group"
+	"harborlane.example/spliced/internal/contract/op"
+	"harborlane.example/spliced/internal/contract/slot"
+	"harborlane.example/spliced/internal/groupkit/refusal"
 )
 
 // Connect keeps a connection to a peer, across restarts too.
@@ -34,6 +37,9 @@ func (n *Node) Disconnect(ctx context.Context, r *op.Disconnect) error {
 
 // SetForeground says whether the node is sure to be told before it stops.
 func (n *Node) SetForeground(ctx context.Context, r *op.SetForeground) error {
+	if n.cfg.Coordinator && !r.Foreground {
+		return op.BadField("foreground", "must be true on a hub, which has no background")
+	}
 	_, err := callShards[op.Done](ctx, n, r)
 	return err
 }
@@ -43,7 +49,7 @@ func (n *Node) Open(ctx context.Context, request *op.Open) (*op.Opened, error) {
 	return n.open(ctx, request, false)
 }
 
-// OpenScoped is Open for a caller that must not use up the admin's keys.
+// OpenScoped is Open for another token than the admin's, with a key that is shared.
 func (n *Node) OpenScoped(ctx context.Context, request *op.Open) (*op.Opened, error) {
 	return n.open(ctx, request, true)
 }
@@ -92,7 +98,24 @@ func (n *Node) CloseChannel(ctx context.Context, r *op.Close) (*op.Channel, erro
 	if r.AcceptRisk && !r.Force {
 		return nil, op.BadField("accept_risk", "applies only to a forced close")
 	}
+	if err := n.checkClosingScript(r); err != nil {
+		return nil, err
+	}
 	return callChannel[op.Channel](ctx, n, r.Channel, r)
+}
+
+func (n *Node) checkClosingScript(r *op.Close) error {
+	switch {
+	case r.Script == nil:
+		return nil
+	case r.Force:
+		return op.BadField("address", "applies only to a cooperative close; a force-close pays the wallet")
+	case !txscript.IsWitnessProgram(r.Script):
+		return op.BadField("address", "must be a segwit address")
+	case n.cfg.Coordinator:
+		return &op.Error{Code: op.Unsupported, Field: "address", Message: "a hub closes to its own wallet"}
+	}
+	return cmp.Or(n.checkAllowed(r.Script), needs(format.CloseAddresses, "address"))
 }
 
 // ListChannels lists matching channels in order of alias, asking only shards that can hold one.

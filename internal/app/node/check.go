@@ -9,10 +9,10 @@ import (
 
 	"github.com/btcsuite/btcd/txscript/v2"
 
-	"harborlane.example/spliced/internal/bolt3"
-	"harborlane.example/spliced/internal/curve"
-	"harborlane.example/spliced/internal/ln"
-	"harborlane.example/spliced/internal/op"
+	"harborlane.example/spliced/internal/base/ln"
+	"harborlane.example/spliced/internal/bolt/bolt3"
+	"harborlane.example/spliced/internal/contract/op"
+	"harborlane.example/spliced/internal/crypto/curve"
 )
 
 // Limits on requests.
@@ -33,7 +33,7 @@ const (
 )
 
 func checkKey(key string) error {
-	if len(key) > MaxKeyBytes {
+	if _, given := op.SplitKey(key); len(given) > MaxKeyBytes {
 		return op.BadField("idempotency_key", "is longer than %d bytes", MaxKeyBytes)
 	}
 	return nil

@@ -9,9 +9,9 @@ import (
 	"harborlane.example/spliced/internal/cluster/replica"
 	"harborlane.example/spliced/internal/cluster/replica/balance"
 	"harborlane.example/spliced/internal/cluster/replica/core"
-	"harborlane.example/spliced/internal/groups/move"
-	"harborlane.example/spliced/internal/groups/slot"
-	"harborlane.example/spliced/internal/op"
+	"harborlane.example/spliced/internal/contract/op"
+	"harborlane.example/spliced/internal/contract/slot"
+	"harborlane.example/spliced/internal/groupkit/move"
 )
 
 // Cluster is one machine's view of the replicas.
@@ -80,7 +80,7 @@ func (d door) Map() *slot.Map { return d.routes.firstHand(d.leadsHere) }
 func (d door) Relist() {
 	d.added.news.Ring()
 	d.routes.review(d.leadsHere, d.cfg.Host.Maps)
-	d.peers.Advertise(d.peerAddrs())
+	d.peers.Advertise(append(d.peerAddrs(), d.dnsNames()...))
 	d.reviewHeirs()
 }
 
@@ -138,7 +138,7 @@ func (n *Node) AddMachine(ctx context.Context, meshAddr, peerAddr, zone string) 
 			return 0, op.Errorf(op.Conflict, "machine %d is listed at %s and %s; give both, or neither", i, m.Mesh, m.Peer)
 		}
 	}
-	return n.cfg.Host.AddMember(ctx, meshAddr, peerAddr, zone)
+	return onceReported(ctx, func() (int, error) { return n.cfg.Host.AddMember(ctx, meshAddr, peerAddr, zone) })
 }
 
 // DrainMachine has all that a machine holds moved to the others, for good. It does not wait for that.

@@ -10,8 +10,7 @@ import (
 	"time"
 
 	"harborlane.example/spliced/internal/cluster/replica"
-	"harborlane.example/spliced/internal/format"
-	"harborlane.example/spliced/internal/forwards"
+	"harborlane.example/spliced/internal/groupkit/forwards"
 )
 
 // A drained machine may have the only copy of some old forwards. So the cluster is not settled while that machine runs, until others have them.
@@ -22,9 +21,9 @@ const handOnEvery, handOnTries = time.Second, 10
 // handedOn has the numbers of the drained machines whose forwards are safe.
 type handedOn struct{ sync.Map }
 
-// stillHandingOn lists the others. Those of 0.4.0 neither lend nor copy.
+// stillHandingOn lists the others.
 func (n *Node) stillHandingOn() (machines []int) {
-	if n.cfg.Forwards == nil || format.Active() < 8 {
+	if n.cfg.Forwards == nil {
 		return nil
 	}
 	for machine, m := range n.cfg.Host.Members() {
@@ -64,7 +63,6 @@ func (n *Node) watchDrainedArchives(ctx context.Context) {
 func (n *Node) hasHandedOn(ctx context.Context, drained int) (done, answered bool) {
 	ctx, cancel := context.WithTimeout(ctx, archivePatience)
 	defer cancel()
-	noEntries := &forwards.Query{From: math.MaxInt64, Limit: 1}
 	its, err := n.searchArchive(ctx, drained, noEntries)
 	if err != nil {
 		return false, false

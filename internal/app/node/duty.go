@@ -4,8 +4,8 @@ import (
 	"context"
 	"time"
 
-	"harborlane.example/spliced/internal/groups/group"
-	"harborlane.example/spliced/internal/op"
+	"harborlane.example/spliced/internal/contract/group"
+	"harborlane.example/spliced/internal/contract/op"
 )
 
 // Duty names something that the node has yet to do about the chain, or is empty if it may be stopped: every server that answers has

@@ -10,12 +10,12 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"harborlane.example/spliced/internal/base/ln"
 	"harborlane.example/spliced/internal/cluster/mesh"
-	"harborlane.example/spliced/internal/forwards"
-	"harborlane.example/spliced/internal/forwards/archive"
-	"harborlane.example/spliced/internal/groups/group"
-	"harborlane.example/spliced/internal/ln"
-	"harborlane.example/spliced/internal/op"
+	"harborlane.example/spliced/internal/contract/group"
+	"harborlane.example/spliced/internal/contract/op"
+	"harborlane.example/spliced/internal/groupkit/forwards"
+	"harborlane.example/spliced/internal/groupkit/forwards/archive"
 )
 
 // A search goes on without a shard that has not answered in shardPatience, or an archive that has not in archivePatience.
@@ -42,6 +42,8 @@ type ForwardPage struct {
 	// Gaps are the times of this page in which a match may be missing. Unanswered lists the machines that might have filled them.
 	Gaps       forwards.Spans
 	Unanswered []int
+	// InFlight has the HTLCs that have not ended. Only the first page of a search by hash, peer or channel has them, if it asks for no status or end.
+	InFlight op.HTLCs
 }
 
 func (n *Node) serveForwards(running context.Context) {
@@ -76,6 +78,10 @@ func (n *Node) Forwards(ctx context.Context, r *ForwardSearch) (*ForwardPage, er
 		for _, c := range channels {
 			q.Channels = append(q.Channels, c.Alias)
 		}
+	}
+	// A payment that ends meanwhile is then in both lists, and not in neither.
+	if (q.Hash != ln.Hash{} || len(q.Channels) > 0) && q.Before == nil && q.Until == 0 && !q.OnlySettled && !q.OnlyFailed {
+		page.InFlight = *n.inFlight(ctx, q.Hash, q.Channels)
 	}
 	// The heads come first: once a leader has named a batch, its machine's archive has been given it.
 	heads := n.forwardHeads(ctx)

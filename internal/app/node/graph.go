@@ -3,18 +3,22 @@ package node
 import (
 	"cmp"
 	"context"
+	"net/netip"
+	"slices"
 	"time"
 
 	"github.com/btcsuite/btcd/chaincfg/v2"
 
+	"harborlane.example/spliced/internal/base/ln"
 	"harborlane.example/spliced/internal/chain"
 	"harborlane.example/spliced/internal/cluster/mesh"
+	"harborlane.example/spliced/internal/contract/op"
 	"harborlane.example/spliced/internal/groups/shard"
 	"harborlane.example/spliced/internal/network/graph"
+	"harborlane.example/spliced/internal/network/peer"
 	"harborlane.example/spliced/internal/network/route"
-	"harborlane.example/spliced/internal/op"
-	"harborlane.example/spliced/internal/payer"
-	"harborlane.example/spliced/internal/peer"
+	"harborlane.example/spliced/internal/protocol/payer"
+	"harborlane.example/spliced/internal/sys/socket"
 )
 
 var errNoRoutingPeers = op.Errorf(op.Unsupported, "this node keeps no graph, because its settings name no routing peer")
@@ -53,6 +57,26 @@ func (n *Node) withGraph(cfg shard.Config) shard.Config {
 		cfg.Announce, cfg.SetRoom, cfg.Routes = n.graph.Announce, n.graph.Router().SetRoom, n.graph.Router()
 	}
 	return cfg
+}
+
+// announcedAddrs finds a peer that has moved. The peer chooses them, so only public IP addresses count, and on regtest only loopback ones.
+func (n *Node) announcedAddrs(id ln.NodeID) []string {
+	if n.graph == nil {
+		return nil
+	}
+	found, _ := n.graph.Node(id)
+	if found.Announcement == nil {
+		return nil
+	}
+	allowed := socket.IsPublic
+	if n.cfg.Params.Net == chaincfg.RegressionNetParams.Net {
+		allowed = netip.Addr.IsLoopback
+	}
+	addrs := slices.DeleteFunc(found.Announcement.Addresses.Strings(), func(addr string) bool {
+		to, err := netip.ParseAddrPort(addr)
+		return err != nil || !allowed(to.Addr())
+	})
+	return addrs[:min(len(addrs), MaxAddrs)]
 }
 
 // Graph returns this machine's copy of the public graph.

@@ -4,7 +4,7 @@ import (
 	"context"
 	"math"
 
-	"harborlane.example/spliced/internal/op"
+	"harborlane.example/spliced/internal/contract/op"
 )
 
 // ShardsHeight returns the last block that every shard has read. Each group reads the chain at its own pace.

@@ -4,9 +4,9 @@ import (
 	"slices"
 	"sync"
 
-	"harborlane.example/spliced/internal/groups/group"
-	"harborlane.example/spliced/internal/ln"
-	"harborlane.example/spliced/internal/lnwire"
+	"harborlane.example/spliced/internal/base/ln"
+	"harborlane.example/spliced/internal/bolt/lnwire"
+	"harborlane.example/spliced/internal/contract/group"
 )
 
 // heirs is what the peers of each shard are told, whenever it leads here, of who would take it over.

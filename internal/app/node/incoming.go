@@ -6,7 +6,7 @@ import (
 	"strings"
 
 	"harborlane.example/spliced/internal/chain"
-	"harborlane.example/spliced/internal/op"
+	"harborlane.example/spliced/internal/contract/op"
 )
 
 // Incoming lists the unconfirmed deposits to a wallet's Addresses, besides those that it counts already.

@@ -3,11 +3,12 @@ package node
 import (
 	"cmp"
 	"context"
+	"fmt"
 
 	"golang.org/x/sync/errgroup"
 
-	"harborlane.example/spliced/internal/ln"
-	"harborlane.example/spliced/internal/op"
+	"harborlane.example/spliced/internal/base/ln"
+	"harborlane.example/spliced/internal/contract/op"
 )
 
 // Info says what a node is.
@@ -16,20 +17,20 @@ type Info struct {
 	Network string
 	// Height is the tip of the chain source.
 	Height int32
-	// Blind says why that cannot be taken for the present, if it cannot.
-	Blind       string
-	FeeRate     ln.FeeRate
-	Coordinator bool
-	Shards      int
-	PeerAddrs   []string
-	Policy      ln.Policy
+	// ChainUnsynced says why that cannot be taken for the present, if it cannot.
+	ChainUnsynced string
+	FeeRate       ln.FeeRate
+	Coordinator   bool
+	Shards        int
+	PeerAddrs     []string
+	Policy        ln.Policy
 }
 
 // Info asks no group, so it answers even on a machine that is cut off from the others.
 func (n *Node) Info() Info {
 	return Info{
 		ID: n.ID(), Network: n.cfg.Params.Name, Height: n.cfg.Chain.Tip().Height, FeeRate: n.cfg.Chain.FeeRate(),
-		Coordinator: n.cfg.Coordinator, Shards: len(n.slots().Owners()), PeerAddrs: n.peerAddrs(), Policy: n.cfg.Policy, Blind: n.Sight().Reason,
+		Coordinator: n.cfg.Coordinator, Shards: len(n.slots().Owners()), PeerAddrs: n.peerAddrs(), Policy: n.policy(), ChainUnsynced: n.Sight().Doubt(),
 	}
 }
 
@@ -40,6 +41,30 @@ type Balance struct {
 	Wallet op.Wallet
 	// Omission is as in chain.Sight.
 	Omission string
+	// UnreadBelow, if set, is the height before which the seed may own money that the node has not looked for.
+	UnreadBelow int32
+	// Reserve is the part of Local that the channel reserves hold. A hub does not add it up.
+	Reserve ln.Msat
+}
+
+// Total is all that the node owns. A splice that has a candidate counts as done, as it does in the wallet's sums.
+func (b *Balance) Total() ln.Msat {
+	w := &b.Wallet
+	return b.Local + b.Opening + b.Closing + (b.PendingIn - b.PendingOut + w.Spendable + w.Pending + w.Reserved + w.AnchorReserve).Msat()
+}
+
+// reserves reads the channels one by one, since the totals of evicted ones have no reserve.
+func (n *Node) reserves(ctx context.Context) (sum ln.Msat, _ error) {
+	if n.cfg.Coordinator {
+		return 0, nil
+	}
+	channels, err := n.ListChannels(ctx, &op.ListChannels{Live: true})
+	for _, c := range channels {
+		if c.Status == op.ChannelOpen {
+			sum += min(c.Local, c.Reserve.Msat())
+		}
+	}
+	return sum, err
 }
 
 // Incomplete gives the reasons why the node may own more.
@@ -48,24 +73,41 @@ func (b *Balance) Incomplete() []string {
 	if b.Omission != "" {
 		reasons = append(reasons, b.Omission)
 	}
+	if b.UnreadBelow != 0 {
+		reasons = append(reasons, fmt.Sprintf("the blocks before %d have not been read, and the seed may be older; restore from a lower height to search them", b.UnreadBelow))
+	}
 	return reasons
+}
+
+func (n *Node) unreadBelow() int32 {
+	if !n.cfg.UnreadBlocks {
+		return 0
+	}
+	return n.cfg.Birth
 }
 
 // Balance adds up the channels of every shard, and reads the wallet.
 func (n *Node) Balance(ctx context.Context) (*Balance, error) {
+	trouble := n.VaultStatus().Trouble // It may end between the reading and the answer.
 	var wallet *op.Wallet
 	var reading errgroup.Group
 	reading.Go(func() (err error) {
 		wallet, err = n.GetWallet(ctx, &op.GetWallet{WithAddresses: true})
 		return err
 	})
+	var reserve ln.Msat
+	reading.Go(func() (err error) {
+		reserve, err = n.reserves(ctx)
+		return err
+	})
 	shards, err := callShards[op.Totals](ctx, n, &op.GetTotals{})
 	if err := cmp.Or(err, reading.Wait()); err != nil {
 		return nil, err
 	}
-	b := &Balance{Wallet: *wallet, Totals: op.Totals{Stale: wallet.Stale}, Omission: n.Sight().Omission}
+	b := &Balance{Wallet: *wallet, Totals: op.Totals{Stale: wallet.Stale}, Omission: n.Sight().Omission, UnreadBelow: n.unreadBelow(), Reserve: reserve}
 	for _, totals := range shards {
 		b.Add(totals)
 	}
+	b.Stale = cmp.Or(b.Stale, trouble, n.VaultStatus().Trouble)
 	return b, nil
 }

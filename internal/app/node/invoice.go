@@ -11,10 +11,10 @@ import (
 	"strconv"
 	"time"
 
-	"harborlane.example/spliced/internal/groups/slot"
-	"harborlane.example/spliced/internal/invoice"
-	"harborlane.example/spliced/internal/ln"
-	"harborlane.example/spliced/internal/op"
+	"harborlane.example/spliced/internal/base/ln"
+	"harborlane.example/spliced/internal/bolt/invoice"
+	"harborlane.example/spliced/internal/contract/op"
+	"harborlane.example/spliced/internal/contract/slot"
 )
 
 // Limits on invoices.
@@ -97,7 +97,7 @@ func (n *Node) makeInvoice(ctx context.Context, r *NewInvoice, arrived time.Time
 	} else if err == nil {
 		stored, err = call[op.Invoice](ctx, n, to, add)
 	}
-	if err == nil && r.Buy == nil && stored.Text != "" && stored.Text != add.Text {
+	if err == nil && r.Buy == nil && stored.OpeningFee == 0 && stored.Text != "" && stored.Text != add.Text {
 		warning = n.warnAgain(ctx, stored)
 	}
 	return stored, warning, err
@@ -139,7 +139,14 @@ func (n *Node) warnOfHints(ctx context.Context, amount ln.Msat, hints [][]ln.Hop
 
 // writeInvoice gives add its text and the terms in that.
 func (n *Node) writeInvoice(ctx context.Context, r *NewInvoice, add *op.AddInvoice) (warning string, err error) {
-	hints, receivable, err := n.hints(ctx, r.Buy)
+	buy, err := n.withPeer(ctx, r.Buy)
+	if r.Buy == nil {
+		buy, err = n.purchaseByPolicy(ctx, r.Amount)
+	}
+	if err != nil {
+		return "", err
+	}
+	hints, roomiest, err := n.hints(ctx, buy)
 	if err != nil {
 		return "", err
 	}
@@ -157,12 +164,12 @@ func (n *Node) writeInvoice(ctx context.Context, r *NewInvoice, add *op.AddInvoi
 		FinalDelta: n.deadlines().Claim, Hints: hints, Features: invoice.OwnFeatures(short),
 	}
 	add.FinalDelta = inv.FinalDelta
-	if r.Buy != nil {
-		if err = n.buyFor(ctx, &inv, add, r.Buy, receivable); err != nil {
+	if buy != nil {
+		if warning, err = n.buyFor(ctx, &inv, add, buy, roomiest); err != nil {
 			return "", err
 		}
 	} else if !n.cfg.Coordinator {
-		warning = unpayable(r.Amount, receivable, len(hints) > 0)
+		warning = unpayable(r.Amount, buy.room(roomiest), len(hints) > 0)
 		if warning != "" && len(hints) > 1 {
 			warning = n.warnOfHints(ctx, r.Amount, hints)
 		}
@@ -187,8 +194,7 @@ func (n *Node) bindInvoice(ctx context.Context, r *NewInvoice) (*op.Invoice, err
 	if r.Hold != nil {
 		terms.Hash, get = *r.Hold, &op.GetInvoice{Hash: *r.Hold}
 	}
-	// The invoice token must not be able to use up a key of the admin's.
-	b := binding("\x00"+r.Key, terms)
+	b := binding(InvoiceKeys.bindingName(r.Key), terms)
 	if r.DescriptionHash != nil {
 		b.Digest = sha256.Sum256(slices.Concat(b.Digest[:], r.DescriptionHash[:]))
 	}
@@ -214,33 +220,33 @@ func newPreimage(key string, owners *slot.Map) *ln.Preimage {
 	}
 }
 
-// hints names the channels that can receive the most, and says how much the first can. A hub gives none: its
+// hints names the channels that can receive the most, and returns the roomiest. A hub gives none: its
 // payers are its peers, and its channels are its customers.
-func (n *Node) hints(ctx context.Context, buy *Purchase) (hints [][]ln.Hop, receivable ln.Msat, err error) {
+func (n *Node) hints(ctx context.Context, buy *Purchase) (hints [][]ln.Hop, roomiest *op.Channel, err error) {
 	if n.cfg.Coordinator {
-		return nil, 0, nil
+		return nil, nil, nil
 	}
 	channels, err := n.openChannels(ctx)
 	if err != nil {
-		return nil, 0, err
+		return nil, nil, err
 	}
 	current, forsaken, err := n.splitForsaken(ctx, channels, buy)
 	if err != nil {
-		return nil, 0, err
+		return nil, nil, err
 	}
 	for i, c := range slices.Concat(current, forsaken) {
 		if c.Hint.Channel == 0 || len(hints) == invoiceHints {
 			continue
 		}
 		hints = append(hints, []ln.Hop{c.Hint})
-		if i < len(current) || buy == nil {
-			receivable = max(receivable, c.Receivable)
+		if (i < len(current) || buy == nil) && (roomiest == nil || buy.room(&c) > buy.room(roomiest)) {
+			roomiest = &c
 		}
 	}
 	if len(hints) == 0 && slices.ContainsFunc(channels, func(c op.Channel) bool { return c.HintDue }) {
-		return nil, 0, op.Errorf(op.Unavailable, "the hub has yet to send the fees of the new channel, which the invoice must name")
+		return nil, nil, op.Errorf(op.Unavailable, "the hub has yet to send the fees of the new channel, which the invoice must name")
 	}
-	return hints, receivable, nil
+	return hints, roomiest, nil
 }
 
 // splitForsaken sets apart the channels that are offline, and whose peer is not the hub that the wallet now uses.

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"crypto/sha512"
@@ -10,10 +11,10 @@ import (
 	"sync"
 	"time"
 
-	"harborlane.example/spliced/internal/groups/group"
-	"harborlane.example/spliced/internal/groups/refusal"
-	"harborlane.example/spliced/internal/migrate"
-	"harborlane.example/spliced/internal/op"
+	"harborlane.example/spliced/internal/contract/group"
+	"harborlane.example/spliced/internal/contract/migrate"
+	"harborlane.example/spliced/internal/contract/op"
+	"harborlane.example/spliced/internal/groupkit/refusal"
 )
 
 // NewKey returns an idempotency key that nobody has used.
@@ -34,15 +35,17 @@ func (n *Node) bind(ctx context.Context, key *string, request any) error {
 	return err
 }
 
-// bindOpen is bind for the one keyed call that two tokens share. Each has keys of its own, but the same request
-// under the same key is one call, whichever token repeats it. r.Key becomes the name under which it was first made.
+// twinOf is longer than any key, and begins unlike an invoice's.
+func twinOf(key string) string { return fmt.Sprintf("%s%x", op.TwinMark, sha512.Sum512([]byte(key))) }
+
+// bindOpen is bind for an opening. A shared key has one name for the admin and a twin for the other tokens, but the same
+// request under either is one call. r.Key becomes the name under which it was first made.
 func (n *Node) bindOpen(ctx context.Context, r *op.Open, scoped bool) error {
 	if r.Key == "" || checkKey(r.Key) != nil {
 		return n.bind(ctx, &r.Key, r)
 	}
 	b := binding(r.Key, r)
-	// That is longer than any key, and begins unlike an invoice's.
-	b.Twin = fmt.Sprintf("%s%x", op.TwinMark, sha512.Sum512([]byte(r.Key)))
+	b.Twin = twinOf(r.Key)
 	if scoped {
 		b.Key, b.Twin = b.Twin, b.Key
 	}
@@ -66,7 +69,7 @@ func (n *Node) storeBinding(ctx context.Context, b *op.BindKey) (*op.Bound, erro
 
 func (n *Node) storeBindingOn(ctx context.Context, shard group.Index, b *op.BindKey) (*op.Bound, error) {
 	bound, err := call[op.Bound](ctx, n, shard, b)
-	return bound, unheard(err)
+	return bound, cmp.Or(checkSharing(ctx), unheard(err))
 }
 
 // unheard is for the failure of a step before a keyed call, which cannot say that the key has done nothing.
@@ -88,6 +91,10 @@ func callKeyedUntil[A any](ctx context.Context, n *Node, arrived, until time.Tim
 	why, ok := errors.AsType[*op.Error](obstacle)
 	if obstacle != nil && !ok {
 		return nil, obstacle
+	}
+	why = cmp.Or(EndedHistory(ctx), why)
+	if err := checkSharing(ctx); err != nil {
+		return nil, err
 	}
 	c := n.refusals.Begin(request, arrived, why)
 	c.Expire(until)

@@ -1,8 +1,8 @@
 package node
 
 import (
-	"harborlane.example/spliced/internal/op"
-	"harborlane.example/spliced/internal/signmessage"
+	"harborlane.example/spliced/internal/bolt/signmessage"
+	"harborlane.example/spliced/internal/contract/op"
 )
 
 // SignMessage signs a text with the node's key.

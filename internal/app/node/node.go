@@ -20,30 +20,33 @@ import (
 
 	"harborlane.example/spliced/internal/app/auditlog"
 	"harborlane.example/spliced/internal/app/webhook"
+	"harborlane.example/spliced/internal/base/format"
+	"harborlane.example/spliced/internal/base/ln"
+	"harborlane.example/spliced/internal/bolt/keys"
+	"harborlane.example/spliced/internal/bolt/lsps"
 	"harborlane.example/spliced/internal/chain"
-	"harborlane.example/spliced/internal/channel"
 	"harborlane.example/spliced/internal/cluster/replica"
-	"harborlane.example/spliced/internal/format"
-	"harborlane.example/spliced/internal/forwards/archive"
+	"harborlane.example/spliced/internal/contract/group"
+	"harborlane.example/spliced/internal/contract/meter"
+	"harborlane.example/spliced/internal/contract/op"
+	"harborlane.example/spliced/internal/groupkit/forwards/archive"
+	"harborlane.example/spliced/internal/groupkit/quarantine"
+	"harborlane.example/spliced/internal/groupkit/refusal"
 	"harborlane.example/spliced/internal/groups/control"
-	"harborlane.example/spliced/internal/groups/group"
-	"harborlane.example/spliced/internal/groups/refusal"
 	"harborlane.example/spliced/internal/groups/shard"
 	"harborlane.example/spliced/internal/groups/shard/admission"
-	"harborlane.example/spliced/internal/keys"
-	"harborlane.example/spliced/internal/ln"
-	"harborlane.example/spliced/internal/lnurl"
-	"harborlane.example/spliced/internal/lsps"
-	"harborlane.example/spliced/internal/meter"
+	"harborlane.example/spliced/internal/keeper/tower"
+	"harborlane.example/spliced/internal/money/risk"
+	"harborlane.example/spliced/internal/money/treasury"
 	"harborlane.example/spliced/internal/network/graph"
+	"harborlane.example/spliced/internal/network/lnurl"
+	"harborlane.example/spliced/internal/network/messenger"
 	"harborlane.example/spliced/internal/network/named"
-	"harborlane.example/spliced/internal/op"
-	"harborlane.example/spliced/internal/peer"
-	"harborlane.example/spliced/internal/risk"
-	"harborlane.example/spliced/internal/settlement"
-	"harborlane.example/spliced/internal/splice"
-	"harborlane.example/spliced/internal/treasury"
-	"harborlane.example/spliced/internal/wallet"
+	"harborlane.example/spliced/internal/network/peer"
+	"harborlane.example/spliced/internal/protocol/channel"
+	"harborlane.example/spliced/internal/protocol/settlement"
+	"harborlane.example/spliced/internal/protocol/splice"
+	"harborlane.example/spliced/internal/protocol/wallet"
 )
 
 // Config describes one node on one machine. Every machine of a node must agree on all but Host,
@@ -89,25 +92,34 @@ type Config struct {
 	Strangers risk.Strangers
 	// RenewAfter is as in shard.Config.
 	RenewAfter uint64
+	// Tower is nil unless the node is a phone that has one.
+	Tower *Tower
 	// Named has the peers that the settings name.
 	Named named.Peers
-	// Announce matters only if some of them are routing peers.
+	// Announce goes to the network if some of them are routing peers. Its DNS names go to every phone.
 	Announce Announce
 	// StandardOnly has the node speak none of our extensions, as if it were another implementation.
 	StandardOnly bool
 	// Sell, if set, has a hub sell channels and inbound capacity.
 	Sell *lsps.Terms
+	// ReadPrices, if set, reads the fees from the settings again.
+	ReadPrices func() (*op.Prices, error)
+	// AllowedScripts, if there are any, are the only ones that a caller may have the node pay on chain.
+	AllowedScripts [][]byte
+	// Sweep is a hub's rule for a surplus in its wallet.
+	Sweep treasury.Sweep
 	// Treasury has a hub's rules for its own money.
 	Treasury treasury.Rules
 	// Forwards, if set, has the shards record their forwards. The Host's Tap must feed it, and it stays the caller's to close.
 	Forwards *archive.Archive
 	// Policy is what the node charges to forward. A zero ExpiryDelta means risk.DefaultExpiryDelta.
 	Policy ln.Policy
-	// FormerDelta is as for the htlcswitch.
+	// FormerDelta and StrictDelta are as for the htlcswitch.
 	FormerDelta uint16
+	StrictDelta bool
 	// Trampoline is a hub's price for paying any invoice for a peer, or zero if it does not.
 	Trampoline ln.Policy
-	// HoldFor is how long a forwarded payment waits for a peer that is offline. Zero means DefaultHold
+	// HoldFor is how long a payment waits for a peer that is offline. Zero means DefaultHold
 	// on a hub, and a negative time that it is refused at once.
 	HoldFor time.Duration
 	// Onions is AutoOnions if empty.
@@ -115,6 +127,8 @@ type Config struct {
 	// Birth is for a node restored from its seed: a height from before its first coin or channel. It
 	// finds its coins from there, and its money in the commitments of each peer that it connects to.
 	Birth int32
+	// UnreadBlocks says that the seed may own money in the blocks before Birth.
+	UnreadBlocks bool
 	// FirstHeight, if set, is where any other node's groups begin to read the chain. Otherwise they begin at its tip.
 	FirstHeight int32
 	// MayBeCopy is as in shard.Config.
@@ -127,6 +141,9 @@ type Config struct {
 	// splices, which then fail as unsupported.
 	NoHistory bool
 
+	// Vault, if set, has a phone of one machine and one shard keep its state there.
+	Vault *Vault
+
 	// Listener, if set, accepts peers. The node closes it.
 	Listener net.Listener
 	// PeerAddrs holds the address at which peers reach each machine. Those added later may be left out.
@@ -135,6 +152,8 @@ type Config struct {
 	Dial func(ctx context.Context, addr string) (net.Conn, error)
 	// PrivateLNURLHosts is as in lnurl.NewClient.
 	PrivateLNURLHosts []string
+	// RequireHistory has the API refuse an idempotency key that comes with no history.
+	RequireHistory bool
 	// Tap, if set, wraps the decrypted messages of each connection.
 	Tap func(ln.NodeID, peer.Stream) peer.Stream
 	// TapGroup, if set, wraps each state machine, and TapTimer may hold up the timers of links. With
@@ -151,7 +170,11 @@ const DefaultHold = 20 * time.Second
 // Node is a running node, as seen from one of its machines.
 type Node struct {
 	routes routes
-	added  addedGroups
+	// prices is nil until they are reloaded.
+	prices atomic.Pointer[op.Prices]
+	// lastBackup is an op.UnixTime.
+	lastBackup atomic.Uint32
+	added      addedGroups
 
 	cfg   Config
 	ring  *keys.Ring
@@ -159,16 +182,22 @@ type Node struct {
 	peers *peer.Manager
 	graph *graph.Graph // nil without routing peers
 	audit *auditlog.Spool
+	tower *tower.Client // nil without a Tower
+	guard breachGuard
 	stop  context.CancelFunc
 	// meters has one for each shard of a hub.
-	meters    *meter.Set
-	admission admission.Controller
-	heirs     heirs
-	handedOn  handedOn
-	refusals  refusal.Front
-	arrivals  arrivals
-	lnurl     lnurlClient
-	webhooks  *webhook.Dispatcher
+	meters     *meter.Set
+	admission  admission.Controller
+	quarantine *quarantine.Registry
+	heirs      heirs
+	handedOn   handedOn
+	refusals   refusal.Front
+	arrivals   arrivals
+	lnurl      lnurlClient
+	issuers    requester
+	messenger  *messenger.Messenger
+	webhooks   *webhook.Dispatcher
+	vault      *vaulted // nil without a vault
 	// clustered says that the node has several machines, and groupsHeard when every group last answered a stream.
 	clustered   bool
 	groupsHeard atomic.Pointer[time.Time]
@@ -199,11 +228,15 @@ func Start(cfg Config) (*Node, error) {
 		n.meters = new(meter.Set)
 	}
 	n.lnurl, n.webhooks = lnurl.NewClient(cfg.PrivateLNURLHosts), webhook.NewDispatcher(cfg.Log)
+	n.admission.NetworkWait = cfg.Host.NetworkWait
+	n.quarantine = quarantine.NewRegistry(cfg.Log)
 	n.startGraph()
+	n.startMessenger()
+	n.vault = newVaulted(&cfg)
 	n.peers = peer.NewManager(peer.Config{
 		Key: n.ring.NodeKey(), Chain: *cfg.Params.GenesisHash, Coordinator: cfg.Coordinator, StandardOnly: cfg.StandardOnly, Trampoline: cfg.Trampoline,
-		Locate: n.locate, Moved: n.moved, Heirs: n.heirsOf, Siblings: n.siblings(), Gossiper: n.gossiper(),
-		Route: n.route, Metered: chain.IsLight(cfg.Chain), Dial: cfg.Dial, Tap: cfg.Tap, TapTimer: cfg.TapTimer, Log: cfg.Log,
+		Locate: n.locate, Moved: n.moved, Heirs: n.heirsOf, Siblings: n.siblings(), Gossiper: n.gossiper(), Messenger: n.messenger, Announced: n.announcedAddrs,
+		Route: n.route, Metered: chain.IsLight(cfg.Chain), FullReserve: cfg.AlwaysOn && !cfg.Coordinator, AwaitDial: n.vault.awaitDial, Dial: cfg.Dial, Tap: cfg.Tap, TapTimer: cfg.TapTimer, Panicked: cfg.Host.Panicked(), Log: cfg.Log,
 	})
 	pool, gap := 0, uint32(wallet.PhoneGap)
 	if cfg.Coordinator {
@@ -229,16 +262,23 @@ func Start(cfg Config) (*Node, error) {
 	}))
 	startShard := n.expectingPeers(shard.Start(n.withGraph(shard.Config{
 		Ring: n.ring, Params: cfg.Params, Shards: cfg.Shards, Moves: moves, Chain: cfg.Chain, Dialer: n.peers, Prefer: n.peers.Prefer, Learn: n.peers.Learn,
-		Recall: n.peers.Recall, Strangers: cfg.Strangers, RenewAfter: cfg.RenewAfter, Named: cfg.Named, Sell: cfg.Sell, Admission: &n.admission, Clock: time.Now, AlwaysOn: cfg.AlwaysOn, NoForwards: cfg.NoForwards,
-		Coordinator: cfg.Coordinator, Policy: cfg.Policy, FormerDelta: cfg.FormerDelta, Trampoline: cfg.Trampoline, HoldFor: cfg.HoldFor, Birth: cfg.Birth, FirstHeight: cfg.FirstHeight, MayBeCopy: cfg.MayBeCopy,
+		Recall: n.peers.Recall, Strangers: cfg.Strangers, RenewAfter: cfg.RenewAfter, Named: cfg.Named, Sell: cfg.Sell, NewPrices: &n.prices, Admission: &n.admission, Quarantine: n.quarantine, Clock: time.Now, AlwaysOn: cfg.AlwaysOn, NoForwards: cfg.NoForwards,
+		Coordinator: cfg.Coordinator, Policy: cfg.Policy, FormerDelta: cfg.FormerDelta, StrictDelta: cfg.StrictDelta, Trampoline: cfg.Trampoline, HoldFor: cfg.HoldFor, Birth: cfg.Birth, FirstHeight: cfg.FirstHeight, MayBeCopy: cfg.MayBeCopy,
 		Disk: n.shardsDisk(), PhoneClaim: shard.PhoneDeadlines.Claim, Treasury: cfg.Treasury, RecordsForwards: cfg.Forwards != nil,
-		Deadlines: n.deadlines(), AskHeights: cfg.Chain.Lookout() != nil, ShortOfSpace: cfg.Host.ShortOfSpace, DateUnknown: cfg.Host.DateUnknown, Glances: cfg.Glances,
+		Deadlines: n.deadlines(), AskHeights: cfg.Chain.Lookout() != nil, ShortOfSpace: cfg.Host.ShortOfSpace, ShortOfCPU: cfg.Host.ShortOfCPU, DateUnknown: cfg.Host.DateUnknown, Glances: cfg.Glances,
 		SettleEvery: cfg.SettleEvery, KeepsReserve: cfg.AnchorReserve > 0, Accept: cfg.Accept, NoHistory: cfg.NoHistory, Observer: n.observe, Log: cfg.Log, Meters: n.meters,
+		Tower: n.startTower(), Vault: n.vault.news(), Descent: n.vault.descent(),
 	})))
 	for i := range cfg.Shards {
 		n.add(group.Shard(i), startShard)
 	}
 	n.added.begin(running, startShard)
+	if cfg.Coordinator {
+		n.guard.start(running, n)
+	}
+	if len(cfg.Sweep.Script) > 0 {
+		go n.keepSweeping(running, cfg.Sweep)
+	}
 	if n.clustered && cfg.Coordinator {
 		go n.keepSplitting(running)
 	}
@@ -253,6 +293,9 @@ func Start(cfg Config) (*Node, error) {
 		go door{n}.knock(running)
 		go n.arrivals.watch(running)
 	}
+	if names := n.dnsNames(); !n.clustered && len(names) > 0 {
+		n.peers.Advertise(names)
+	}
 	n.audit = auditlog.Open(running, cfg.AuditFolder, n.recordCalls, cfg.Log)
 	if cfg.Listener != nil {
 		go n.serve()
@@ -261,10 +304,13 @@ func Start(cfg Config) (*Node, error) {
 }
 
 func (n *Node) add(index group.Index, start group.Start) {
+	if n.vault != nil {
+		start = n.vault.shipper.Wrap(start)
+	}
 	if n.cfg.TapGroup != nil {
 		start = n.cfg.TapGroup(start)
 	}
-	n.cfg.Host.Add(n.groupID(index), start)
+	n.cfg.Host.Add(n.groupID(index), n.quarantine.Guard(start))
 }
 
 func (n *Node) serve() {
@@ -277,22 +323,29 @@ func (n *Node) serve() {
 // groups on this machine. Their records stay.
 func (n *Node) Close() {
 	n.audit.Close()
+	n.vault.close(n.cfg.Host.Done())
 	groups := []replica.GroupID{n.groupID(group.Control)}
 	for _, shard := range n.shards() {
 		groups = append(groups, n.groupID(shard))
 	}
 	n.cfg.Host.AnnounceStop(groups)
 	n.stop()
+	n.guard.running.Wait()
 	if n.cfg.Listener != nil {
 		n.cfg.Listener.Close()
 	}
 	n.cfg.Host.HandOver(groups)
 	n.peers.Close()
+	n.messenger.Close()
+	n.flushTower()
 	for _, id := range append(groups, n.added.end()...) {
 		n.cfg.Host.Remove(id)
 	}
 	if n.graph != nil {
 		n.graph.Close()
+	}
+	if n.tower != nil {
+		n.tower.Close()
 	}
 }
 

@@ -9,24 +9,25 @@ import (
 	"github.com/btcsuite/btcd/chaincfg/v2"
 	"github.com/stretchr/testify/require"
 
-	"harborlane.example/spliced/internal/bolt3"
+	"harborlane.example/spliced/internal/base/ln"
+	"harborlane.example/spliced/internal/bolt/bolt3"
+	"harborlane.example/spliced/internal/bolt/keys"
 	"harborlane.example/spliced/internal/chain"
 	"harborlane.example/spliced/internal/cluster/replica"
-	"harborlane.example/spliced/internal/groups/group"
-	"harborlane.example/spliced/internal/groups/slot"
-	"harborlane.example/spliced/internal/keys"
-	"harborlane.example/spliced/internal/ln"
-	"harborlane.example/spliced/internal/op"
+	"harborlane.example/spliced/internal/contract/group"
+	"harborlane.example/spliced/internal/contract/op"
+	"harborlane.example/spliced/internal/contract/slot"
 )
 
 var other = keys.NewRing(keys.Seed{2})
 
 // groups stands in for a Host: it records each request, and answers as its script says.
 type groups struct {
-	mu     sync.Mutex
-	to     []group.Index
-	asked  []any
-	script func(to group.Index, request any) any
+	receiving op.Receiving
+	mu        sync.Mutex
+	to        []group.Index
+	asked     []any
+	script    func(to group.Index, request any) any
 	// check, if set, may answer first.
 	check func(to group.Index, request any) any
 }
@@ -52,6 +53,8 @@ func (g *groups) Call(ctx context.Context, id replica.GroupID, request any) (any
 		return &op.Bound{}, nil
 	case *op.Pay:
 		return &op.Payment{}, nil
+	case *op.GetReceiving:
+		return &g.receiving, nil
 	case *op.Withdraw:
 		return &op.Withdrawn{}, nil
 	}

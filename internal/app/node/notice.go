@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"harborlane.example/spliced/internal/op"
+	"harborlane.example/spliced/internal/contract/op"
 )
 
 // GiveNotice is for a server that is about to stop. It ends the foreground, and waits until the settled

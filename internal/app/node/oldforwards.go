@@ -6,14 +6,14 @@ import (
 	"time"
 
 	"harborlane.example/spliced/internal/cluster/mesh"
-	"harborlane.example/spliced/internal/forwards"
-	"harborlane.example/spliced/internal/groups/group"
+	"harborlane.example/spliced/internal/contract/group"
+	"harborlane.example/spliced/internal/groupkit/forwards"
 )
 
 const (
 	// A machine looks for gaps in its archive every gapsEvery. It asks for those that nobody could fill every gapsAgainAfter.
 	gapsEvery      = 5 * time.Second
-	gapsAgainAfter = time.Minute
+	gapsAgainAfter = 10 * time.Second
 	// copyPatience is for one segment, on the slowest link that a cluster can work with.
 	copyPatience = 5 * time.Minute
 	// After each segment the copying rests copyRest times as long as that took, which leaves the link and the disks to the payments.

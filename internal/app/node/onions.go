@@ -3,7 +3,7 @@ package node
 import (
 	"context"
 
-	"harborlane.example/spliced/internal/op"
+	"harborlane.example/spliced/internal/contract/op"
 )
 
 // Onions says whether a node sends short onions, and invites them in its invoices. They save the

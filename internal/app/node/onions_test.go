@@ -8,10 +8,10 @@ import (
 	"github.com/btcsuite/btcd/chaincfg/v2"
 	"github.com/stretchr/testify/require"
 
-	"harborlane.example/spliced/internal/groups/group"
-	"harborlane.example/spliced/internal/invoice"
-	"harborlane.example/spliced/internal/ln"
-	"harborlane.example/spliced/internal/op"
+	"harborlane.example/spliced/internal/base/ln"
+	"harborlane.example/spliced/internal/bolt/invoice"
+	"harborlane.example/spliced/internal/contract/group"
+	"harborlane.example/spliced/internal/contract/op"
 )
 
 func TestOnionsAreShortOnlyWhereTheyShowNothingNew(t *testing.T) {

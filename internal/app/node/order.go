@@ -8,17 +8,15 @@ import (
 	"slices"
 	"time"
 
-	"harborlane.example/spliced/internal/format"
-	"harborlane.example/spliced/internal/invoice"
-	"harborlane.example/spliced/internal/ln"
-	"harborlane.example/spliced/internal/lsps"
-	"harborlane.example/spliced/internal/op"
+	"harborlane.example/spliced/internal/base/ln"
+	"harborlane.example/spliced/internal/bolt/invoice"
+	"harborlane.example/spliced/internal/bolt/lsps"
+	"harborlane.example/spliced/internal/contract/op"
+	"harborlane.example/spliced/internal/groups/shard/liquidity"
+	"harborlane.example/spliced/internal/protocol/channel"
 )
 
-// openingBlocks may be found while the channel is opened.
-const openingBlocks = 2
-
-// Purchase lets an invoice buy a channel, if those that the node has cannot receive it.
+// Purchase lets an invoice buy a channel, if those that the node has cannot receive it when it is paid.
 type Purchase struct {
 	// Peer may be zero if the node dials only one.
 	Peer  ln.NodeID
@@ -27,42 +25,94 @@ type Purchase struct {
 	FeeLimit ln.Msat
 	// TrustUnconfirmed must be set. Until the channel confirms, its opener can take back all that it has paid.
 	TrustUnconfirmed bool
+	// policy is set if these terms are the standing policy's, and not the invoice's own.
+	policy *op.Receiving
 }
+
+var (
+	errNoTrust   = op.BadField("trust_unconfirmed", "must be set to buy a channel: until that confirms, the hub could take the payment back")
+	errLongToken = op.BadField("token", "is longer than %d bytes", lsps.MaxToken)
+)
 
 func (p *Purchase) check(amount ln.Msat) error {
 	if p == nil {
 		return nil
 	}
 	if !p.TrustUnconfirmed {
-		return op.BadField("trust_unconfirmed", "must be set to buy a channel: until that confirms, the hub could take the payment back")
+		return errNoTrust
 	}
 	return cmp.Or(checkAmount("amount_msat", amount, 1), checkAmount("opening_fee_limit_msat", p.FeeLimit, 1))
 }
 
-// buyFor orders a channel for an invoice that is more than can be received, and gives add its fee and its seller.
-func (n *Node) buyFor(ctx context.Context, inv *invoice.Invoice, add *op.AddInvoice, p *Purchase, receivable ln.Msat) error {
-	if inv.Amount <= receivable {
-		return nil
+// buyFor lets an invoice buy room, and gives add its fee and its seller. roomiest is the channel that can receive the most, or nil.
+func (n *Node) buyFor(ctx context.Context, inv *invoice.Invoice, add *op.AddInvoice, p *Purchase, roomiest *op.Channel) (warning string, err error) {
+	switch {
+	case max(inv.Amount, 1) > p.room(roomiest) && p.policy != nil:
+		return n.buyByPolicy(ctx, inv, add, p, roomiest), nil
+	case inv.Amount > p.room(roomiest):
+		return n.orderNow(ctx, inv, add, p, roomiest)
+	case p.Peer != ln.NodeID{}:
+		// It is payable as it is, so it is made even if the hub is away. An order waits for all the parts of its payment, so none may come through another hub.
+		add.Seller = &p.Peer
+		if namesOnly(inv.Hints, p.Peer) {
+			n.nameStandingOrder(ctx, inv, add, p)
+		}
 	}
+	return "", nil
+}
+
+// orderNow fixes the price of an invoice's room, and so ends the invoice with the hub's quote.
+func (n *Node) orderNow(ctx context.Context, inv *invoice.Invoice, add *op.AddInvoice, p *Purchase, roomiest *op.Channel) (warning string, err error) {
 	order, err := n.OrderChannel(ctx, &op.OrderChannel{Peer: p.Peer, Token: p.Token, Amount: inv.Amount, FeeLimit: p.FeeLimit})
 	if err != nil {
-		return err
+		return "", err
 	}
 	inv.Hints = [][]ln.Hop{{order.Hint}}
 	inv.Expiry = min(inv.Expiry, order.Expires.Sub(inv.Created).Truncate(time.Second))
-	inv.FinalDelta += openingBlocks
+	inv.FinalDelta += liquidity.OpeningBlocks
 	add.OpeningFee = order.Fee
-	if format.Active() >= 8 {
-		add.Seller = &order.Peer
+	add.Seller = &order.Peer
+	return warnOfReserve(inv.Amount, order, roomiest), nil
+}
+
+func warnOfReserve(amount ln.Msat, quote *op.ChannelOrder, roomiest *op.Channel) string {
+	reserve := cmp.Or(quote.Reserve, channel.MinReserve)
+	if left := (amount - quote.Fee).Sat(); roomiest == nil && left <= reserve {
+		return fmt.Sprintf("the %d sat that the opening fee leaves cannot be spent until the channel holds more than its reserve, which is at least %d sat", left, reserve)
 	}
-	return nil
+	return ""
+}
+
+// withPeer returns a Purchase, which may be nil, with the one peer that we dial as its hub if it names none.
+// If there is no such peer it still names none, and so trusts nobody.
+func (n *Node) withPeer(ctx context.Context, p *Purchase) (*Purchase, error) {
+	if p == nil || p.Peer != (ln.NodeID{}) {
+		return p, nil
+	}
+	dialled, err := n.dialled(ctx)
+	if len(dialled) == 1 {
+		p = new(*p)
+		p.Peer = dialled[0]
+	}
+	return p, err
+}
+
+// room is what a channel can receive for an invoice with this Purchase. Either may be nil.
+func (p *Purchase) room(c *op.Channel) ln.Msat {
+	switch {
+	case c == nil:
+		return 0
+	case p != nil && p.Peer == c.Peer:
+		return max(c.Receivable, c.ReceivableOnTrust)
+	}
+	return c.Receivable
 }
 
 // OrderChannel asks a peer for its price, and with a FeeLimit places the order. A zero Peer means the one that we dial.
 func (n *Node) OrderChannel(ctx context.Context, request *op.OrderChannel) (*op.ChannelOrder, error) {
 	r := *request
 	if len(r.Token) > lsps.MaxToken {
-		return nil, op.BadField("token", "is longer than %d bytes", lsps.MaxToken)
+		return nil, errLongToken
 	}
 	if r.Peer == (ln.NodeID{}) {
 		var err error

@@ -5,8 +5,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"harborlane.example/spliced/internal/codec"
-	"harborlane.example/spliced/internal/op"
+	"harborlane.example/spliced/internal/base/codec"
+	"harborlane.example/spliced/internal/contract/op"
 )
 
 func TestAPageEndsWhereAShardLeftOff(t *testing.T) {

@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"fmt"
 	"net/url"
 	"testing"
 	"time"
@@ -9,11 +10,12 @@ import (
 	"github.com/btcsuite/btcd/chaincfg/v2"
 	"github.com/stretchr/testify/require"
 
-	"harborlane.example/spliced/internal/groups/refusal"
-	"harborlane.example/spliced/internal/invoice"
+	"harborlane.example/spliced/internal/base/ln"
+	"harborlane.example/spliced/internal/bolt/invoice"
+	"harborlane.example/spliced/internal/contract/op"
+	"harborlane.example/spliced/internal/groupkit/refusal"
 	"harborlane.example/spliced/internal/lab/rig"
-	"harborlane.example/spliced/internal/ln"
-	"harborlane.example/spliced/internal/op"
+	"harborlane.example/spliced/internal/network/lnurl"
 )
 
 // addressServer gives a new invoice of the phone's whenever it is asked.
@@ -27,7 +29,12 @@ type addressServer struct {
 	spoil     func(*invoice.Invoice)
 }
 
-func (a *addressServer) Invoice(_ context.Context, _ *url.URL, amount ln.Msat) (string, error) {
+func (a *addressServer) Invoice(_ context.Context, _ *url.URL, amount ln.Msat, _ string) (*lnurl.Bill, error) {
+	text, err := a.invoice(amount)
+	return &lnurl.Bill{Invoice: text, Action: &lnurl.Action{Message: fmt.Sprint("order ", a.given)}}, err
+}
+
+func (a *addressServer) invoice(amount ln.Msat) (string, error) {
 	if run := a.meanwhile; run != nil {
 		a.meanwhile = nil
 		run()
@@ -54,7 +61,31 @@ func toShop() *PayAddress {
 
 func (a *addressServer) pay(ctx context.Context, m *machine) (*op.Payment, error) {
 	m.lnurl = a
-	return m.PayAddress(ctx, toShop())
+	return paymentOf(m.PayAddress(ctx, toShop()))
+}
+
+func paymentOf(answer *AddressPayment, err error) (*op.Payment, error) {
+	if err != nil {
+		return nil, err
+	}
+	return answer.Payment, nil
+}
+
+func TestARepeatShowsTheFirstSuccessAction(t *testing.T) {
+	onStage(t, func(s *stage) {
+		server, request := &addressServer{stage: s}, toShop()
+		request.Comment = "no sugar"
+		var m *machine
+		for range 2 {
+			m = s.machine()
+			m.lnurl = server
+			answer, err := m.PayAddress(s.t.Context(), request)
+			require.NoError(s.t, paid(paymentOf(answer, err)))
+			require.Equal(s.t, "order 1", answer.Action.Message)
+		}
+		request.Comment = "two sugars"
+		require.True(s.t, hasCode(errOf(m.PayAddress(s.t.Context(), request)), op.Conflict))
+	})
 }
 
 func TestAKeyPaysAnAddressOnce(t *testing.T) {
@@ -142,7 +173,7 @@ func TestAnUnpayableInvoiceLeavesTheKeyFree(t *testing.T) {
 func TestAURIsAmountBindsAnInvoiceThatHasNone(t *testing.T) {
 	onStage(t, func(s *stage) {
 		ctx, m := s.t.Context(), s.machine()
-		text, err := (&addressServer{stage: s}).Invoice(ctx, nil, 0)
+		text, err := (&addressServer{stage: s}).invoice(0)
 		require.NoError(s.t, err)
 		uri := "bitcoin:?amount=0.0000005&lightning=" + text
 		require.ErrorContains(s.t, paid(m.PayInvoice(ctx, &PayInvoice{Invoice: uri, Amount: 500_000})), "must be the 50000 msat")
@@ -165,7 +196,7 @@ func TestAKeyWhoseFetchHasFailedPaysNoOtherAddress(t *testing.T) {
 func TestThePaymentOfAnInvoiceIsFoundByItsKey(t *testing.T) {
 	onStage(t, func(s *stage) {
 		ctx, m := s.t.Context(), s.machine()
-		text, err := (&addressServer{stage: s}).Invoice(ctx, nil, 50_000)
+		text, err := (&addressServer{stage: s}).invoice(50_000)
 		require.NoError(s.t, err)
 		require.NoError(s.t, paid(m.PayInvoice(ctx, &PayInvoice{Key: "payout-17", Invoice: text})))
 		require.NoError(s.t, paid(m.GetPaymentByKey(ctx, &op.FindKey{Key: "payout-17"})))

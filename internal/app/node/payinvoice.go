@@ -5,13 +5,16 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"strings"
 	"time"
 
-	"harborlane.example/spliced/internal/bip21"
-	"harborlane.example/spliced/internal/htlcswitch"
-	"harborlane.example/spliced/internal/invoice"
-	"harborlane.example/spliced/internal/ln"
-	"harborlane.example/spliced/internal/op"
+	"harborlane.example/spliced/internal/base/format"
+	"harborlane.example/spliced/internal/base/ln"
+	"harborlane.example/spliced/internal/bolt/bip21"
+	"harborlane.example/spliced/internal/bolt/invoice"
+	"harborlane.example/spliced/internal/contract/op"
+	"harborlane.example/spliced/internal/network/destination"
+	"harborlane.example/spliced/internal/protocol/payments"
 )
 
 // PayInvoice asks to pay a BOLT 11 invoice. Its other fields mean what they do in op.Pay.
@@ -41,21 +44,26 @@ func decodeInvoice(text string) (*invoice.Invoice, error) {
 	if text == "" {
 		return nil, op.BadField("invoice", "is required")
 	}
-	if bip21.Is(text) {
-		return invoiceInURI(text)
+	return invoiceIn(destination.Classify(text))
+}
+
+func invoiceIn(code destination.Code) (*invoice.Invoice, error) {
+	switch err := code.Unsupported("invoice"); {
+	case err != nil:
+		return nil, err
+	case code.Kind == destination.URI:
+		return invoiceInURI(code.Text)
+	case code.Kind == destination.LNURL, code.Kind == destination.Offer:
+		return nil, &op.Error{Code: op.Unsupported, Field: "invoice", Message: "is " + string(code.Kind) + ", and only BOLT 11 invoices are taken here"}
 	}
-	inv, err := invoice.Decode(text)
+	inv, err := invoice.Decode(code.Text)
 	if err == nil {
 		return inv, nil
 	}
-	refusal := op.BadField("invoice", "%v", err)
 	if unpayable, ok := errors.AsType[*invoice.UnpayableError](err); ok {
-		return unpayable.Invoice, refusal
+		inv = unpayable.Invoice
 	}
-	if errors.As(err, new(*invoice.UnsupportedError)) {
-		refusal.Code = op.Unsupported
-	}
-	return nil, refusal
+	return inv, op.BadField("invoice", "%v", err)
 }
 
 // invoiceInURI lets the invoice ask for less than the URI, whose amount may include a surcharge for paying on chain.
@@ -63,20 +71,31 @@ func invoiceInURI(text string) (*invoice.Invoice, error) {
 	uri, err := bip21.Parse(text)
 	switch {
 	case err != nil:
-		return nil, op.BadField("invoice", "%v", err)
+		return nil, destination.URIError("invoice", err)
+	case uri.Lightning == "" && uri.Address == "":
+		return invoiceIn(destination.Code{Kind: destination.Offer})
 	case uri.Lightning == "":
 		return nil, op.BadField("invoice", "the URI has no BOLT 11 invoice; pay its address with a withdrawal or a splice")
 	}
-	inv, err := decodeInvoice(uri.Lightning)
+	inv, err := invoiceIn(destination.InLightning(uri.Lightning))
 	if inv != nil && uri.Amount != 0 && inv.Amount >= (uri.Amount+1).Msat() {
 		return nil, op.BadField("invoice", "the URI asks for %d sat, but its invoice for %d msat", uri.Amount, inv.Amount)
 	}
 	return inv, err
 }
 
+// invoiceText takes a readable invoice out of its URI.
+func invoiceText(text string) string {
+	code := destination.Classify(text)
+	if uri, err := bip21.Parse(code.Text); err == nil {
+		code = destination.InLightning(uri.Lightning)
+	}
+	return strings.ToLower(code.Text)
+}
+
 // amountInURI is zero for a bare invoice. It never stands in for a request's amount, which a daily limit has been charged.
 func amountInURI(text string) ln.Msat {
-	uri, _ := bip21.Parse(text)
+	uri, _ := bip21.Parse(destination.Classify(text).Text)
 	return uri.Amount.Msat()
 }
 
@@ -92,6 +111,9 @@ func (n *Node) PayInvoice(ctx context.Context, r *PayInvoice) (*op.Payment, erro
 
 // QuotePayment says what a payment would cost, and changes nothing.
 func (n *Node) QuotePayment(ctx context.Context, r *PayInvoice) (*op.PaymentQuote, error) {
+	if n.vault != nil {
+		n.vault.shipper.Expect()
+	}
 	pay, err := n.payFor(ctx, r)
 	if err == nil {
 		err = n.checkPay(pay)
@@ -99,7 +121,7 @@ func (n *Node) QuotePayment(ctx context.Context, r *PayInvoice) (*op.PaymentQuot
 	if err != nil {
 		return nil, err
 	}
-	quoter := htlcswitch.Quoter{
+	quoter := payments.Quoter{
 		Self: n.ID(), Hub: n.cfg.Coordinator,
 		Channels: func(q *op.ListChannels) ([]op.Channel, error) { return n.ListChannels(ctx, q) },
 		Detour: func(q *op.QuotePay) (*op.PaymentQuote, error) {
@@ -112,7 +134,7 @@ func (n *Node) QuotePayment(ctx context.Context, r *PayInvoice) (*op.PaymentQuot
 // outlets lists the channels of a node whose payments' shards cannot see them all. A hub needs at most those to the payee.
 func (n *Node) outlets(ctx context.Context, pay *op.Pay) (outlets []op.Outlet, err error) {
 	list := &op.ListChannels{Live: true}
-	if n.cfg.Coordinator && htlcswitch.MayStraddle(n.ID(), pay) {
+	if n.cfg.Coordinator && payments.MayStraddle(n.ID(), pay) {
 		list.Peer = pay.Payee
 	} else if n.cfg.Coordinator || n.cfg.Shards == 1 {
 		return nil, nil
@@ -147,21 +169,33 @@ func (n *Node) payFor(ctx context.Context, r *PayInvoice) (*op.Pay, error) {
 		Metadata: inv.Metadata, FinalDelta: inv.FinalDelta, Hints: inv.Hints, FeeLimit: r.FeeLimit, NoFee: r.NoFee, Channel: r.Channel,
 		Issued: inv.Created.Unix(), MultiPart: inv.TakesParts(), NeedsTrust: inv.Amount == 0 && !r.TrustHub,
 	}
+	if n.keepsHistory() {
+		pay.Note = &op.Note{Description: destination.SafeText(inv.Description), Invoice: invoiceText(r.Invoice)}
+	}
 	if err != nil {
 		return pay, err
 	}
-	if now, unsure := n.date(); now.After(inv.Expires()) {
-		if unsure != nil {
-			return pay, unsure
-		}
-		return pay, op.BadField("invoice", "expired at %s", inv.Expires().UTC().Format(time.RFC3339))
+	if err := n.checkExpiry("invoice", inv.Expires()); err != nil {
+		return pay, err
 	}
-	if inv.TakesShortOnions() {
-		pay.ShortOnion, err = n.usesShortOnions(ctx)
-		pay.LocalOnion = pay.ShortOnion && inv.TakesLocalOnions()
+	if len(inv.Paths) > 0 {
+		return pay, n.addPaths(ctx, pay, inv.Paths)
 	}
+	short, err := n.usesShortOnions(ctx)
+	pay.ShortOnion, pay.LocalRelay = short && inv.TakesShortOnions(), short && format.Has(format.LocalRelays)
+	pay.LocalOnion = pay.ShortOnion && inv.TakesLocalOnions()
 	if err == nil {
 		pay.Outlets, err = n.outlets(ctx, pay)
 	}
 	return pay, err
+}
+
+func (n *Node) checkExpiry(field string, expires time.Time) error {
+	switch now, unsure := n.date(); {
+	case !now.After(expires):
+		return nil
+	case unsure != nil:
+		return unsure
+	}
+	return op.BadField(field, "expired at %s", expires.UTC().Format(time.RFC3339))
 }

@@ -6,18 +6,21 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"harborlane.example/spliced/internal/groups/group"
-	"harborlane.example/spliced/internal/invoice"
-	"harborlane.example/spliced/internal/ln"
-	"harborlane.example/spliced/internal/op"
+	"harborlane.example/spliced/internal/base/ln"
+	"harborlane.example/spliced/internal/bolt/invoice"
+	"harborlane.example/spliced/internal/contract/group"
+	"harborlane.example/spliced/internal/contract/op"
 )
 
 func TestAQuotePricesADetourOnlyRoundAChannelThatIsOpening(t *testing.T) {
 	for _, channel := range []op.Channel{{Status: op.ChannelOpening, Online: true, Local: 9000}, {Status: op.ChannelOpen, Spendable: 9000}} {
 		for fee, detour := range map[ln.Msat]any{0: op.Errorf(op.NoRoute, "there is none"), 7: &op.PaymentQuote{Fee: 7}} {
 			n, _ := scripted(1, 1, func(_ group.Index, request any) any {
-				if _, ok := request.(*op.QuotePay); ok {
+				switch request.(type) {
+				case *op.QuotePay:
 					return detour
+				case *op.ListPeers:
+					return &op.Peers{}
 				}
 				return &op.Channels{Channels: []op.Channel{channel}}
 			})

@@ -8,10 +8,10 @@ import (
 	"slices"
 	"time"
 
-	"harborlane.example/spliced/internal/format"
+	"harborlane.example/spliced/internal/base/ln"
+	"harborlane.example/spliced/internal/bolt/bolt12"
+	"harborlane.example/spliced/internal/contract/op"
 	"harborlane.example/spliced/internal/groups/shard"
-	"harborlane.example/spliced/internal/ln"
-	"harborlane.example/spliced/internal/op"
 )
 
 // Pay sends a payment and waits until it has succeeded or failed. A payment that was tried and
@@ -95,7 +95,7 @@ func (n *Node) Keysend(ctx context.Context, r *Keysend) (*op.Payment, error) {
 	b := payBinding(pay)
 	b.Salt = make([]byte, saltSize)
 	rand.Read(b.Salt)
-	if r.Key != "" && format.Active() >= 8 {
+	if r.Key != "" {
 		tag := ln.NewKeysendTag(n.ring.Secret("keysend tag", b.Digest[:]), r.Payee)
 		b.Salt = append(tag[:], b.Salt...)[:op.TaggedSaltSize]
 	}
@@ -134,7 +134,10 @@ func (n *Node) GetPaymentByKey(ctx context.Context, r *op.FindKey) (*op.Payment,
 		return nil, err
 	}
 	var hash ln.Hash
-	switch fetched, _ := decodeInvoice(string(bound.Salt)); {
+	offered, _ := bolt12.ParseInvoice(string(bound.Salt))
+	switch fetched, _ := decodeInvoice(billIn(string(bound.Salt)).Invoice); {
+	case offered != nil:
+		hash = offered.Hash
 	case fetched != nil:
 		hash = fetched.Hash
 	case len(bound.Salt) == len(hash):

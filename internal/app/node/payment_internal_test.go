@@ -5,7 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"harborlane.example/spliced/internal/op"
+	"harborlane.example/spliced/internal/contract/op"
 )
 
 func TestAKeyIsNotSaidToHavePaidNothingWhileItsInvoiceIsUnknown(t *testing.T) {

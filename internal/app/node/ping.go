@@ -4,8 +4,8 @@ import (
 	"context"
 	"time"
 
-	"harborlane.example/spliced/internal/ln"
-	"harborlane.example/spliced/internal/op"
+	"harborlane.example/spliced/internal/base/ln"
+	"harborlane.example/spliced/internal/contract/op"
 )
 
 // Heard reports whether a peer has answered a ping that was sent since a time, and its shard has been given all before that. If not,

@@ -5,9 +5,9 @@ import (
 	"sync/atomic"
 	"time"
 
-	"harborlane.example/spliced/internal/groups/group"
-	"harborlane.example/spliced/internal/groups/slot"
-	"harborlane.example/spliced/internal/op"
+	"harborlane.example/spliced/internal/contract/group"
+	"harborlane.example/spliced/internal/contract/op"
+	"harborlane.example/spliced/internal/contract/slot"
 )
 
 // keptAtLeast outlasts the longest HTLC and the close that could reverse it.

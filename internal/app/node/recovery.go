@@ -6,9 +6,9 @@ import (
 	"sync/atomic"
 	"time"
 
-	"harborlane.example/spliced/internal/groups/group"
-	"harborlane.example/spliced/internal/op"
-	"harborlane.example/spliced/internal/recovery"
+	"harborlane.example/spliced/internal/contract/group"
+	"harborlane.example/spliced/internal/contract/op"
+	"harborlane.example/spliced/internal/money/recovery"
 )
 
 // Recovery says whether the node runs on a stale backup, and how many of that backup's channels have yet to close.
@@ -18,6 +18,9 @@ func (n *Node) Recovery(ctx context.Context) (*op.Recovery, error) {
 
 // Recover has a node go on from a stale backup. On any other it does nothing, so it is safe to repeat.
 func (n *Node) Recover(ctx context.Context) (*op.Recovery, error) {
+	if n.vault != nil {
+		n.vault.shipper.HubIsGone()
+	}
 	if r, err := n.Recovery(ctx); err != nil || *r == (op.Recovery{}) { // A copy that is only looked at must leave the mark alone.
 		return r, err
 	}
@@ -65,6 +68,7 @@ func (n *Node) sumRecovery(ctx context.Context, request any) (*op.Recovery, erro
 // shardsDisk is called once for each start of the node.
 func (n *Node) shardsDisk() recovery.Disk {
 	disk := n.cfg.Host.Disk()
+	disk.Vaulted = n.vault != nil
 	if disk.Alone && n.cfg.Coordinator {
 		disk.Process, disk.Began, disk.Watched = rand.Uint64()|1, time.Now(), new(atomic.Int32)
 	}

@@ -6,8 +6,8 @@ import (
 
 	"github.com/btcsuite/btcd/chainhash/v2"
 
-	"harborlane.example/spliced/internal/groups/group"
-	"harborlane.example/spliced/internal/op"
+	"harborlane.example/spliced/internal/contract/group"
+	"harborlane.example/spliced/internal/contract/op"
 )
 
 // relayPatience is the longest that an answer waits for the chain server's word on its transaction.

@@ -7,9 +7,9 @@ import (
 	"sync/atomic"
 	"time"
 
-	"harborlane.example/spliced/internal/groups/group"
-	"harborlane.example/spliced/internal/groups/slot"
-	"harborlane.example/spliced/internal/op"
+	"harborlane.example/spliced/internal/contract/group"
+	"harborlane.example/spliced/internal/contract/op"
+	"harborlane.example/spliced/internal/contract/slot"
 )
 
 // routes is a machine's view of who owns what. It is only a guide, since each group checks what it is asked.

@@ -5,8 +5,8 @@ import (
 	"sync"
 	"time"
 
-	"harborlane.example/spliced/internal/ln"
-	"harborlane.example/spliced/internal/peer"
+	"harborlane.example/spliced/internal/base/ln"
+	"harborlane.example/spliced/internal/network/peer"
 )
 
 // knockEvery is the time between calls at a machine that no peer seems to reach.

@@ -6,9 +6,9 @@ import (
 	"slices"
 	"time"
 
-	"harborlane.example/spliced/internal/groups/group"
-	"harborlane.example/spliced/internal/ln"
-	"harborlane.example/spliced/internal/op"
+	"harborlane.example/spliced/internal/base/ln"
+	"harborlane.example/spliced/internal/contract/group"
+	"harborlane.example/spliced/internal/contract/op"
 )
 
 // RequestSplice stores a request to resize a channel.
@@ -21,7 +21,7 @@ func (n *Node) RequestSplice(ctx context.Context, request *op.RequestSplice) (*o
 	if err := n.bind(ctx, &r.Key, &r); err != nil {
 		return nil, err
 	}
-	if refusal := n.sizeAllIn(ctx, &r); refusal != nil {
+	if refusal := cmp.Or(n.checkAllowed(r.Script), n.sizeAllIn(ctx, &r)); refusal != nil {
 		return callKeyed[op.Splice](ctx, n, arrived, to, &r, refusal)
 	}
 	until, refusal := n.checkCoins(ctx, &r)
@@ -34,7 +34,7 @@ func (n *Node) QuoteSplice(ctx context.Context, request *op.RequestSplice) (*op.
 	if err := cmp.Or(checkSplice(&r), settleFeeRate(&r.FeeRate, false)); err != nil {
 		return nil, err
 	}
-	if err := n.sizeAllIn(ctx, &r); err != nil {
+	if err := cmp.Or(n.checkAllowed(r.Script), n.sizeAllIn(ctx, &r)); err != nil {
 		return nil, err
 	}
 	quote, _, err := n.price(ctx, &op.QuoteSplice{Request: r})
@@ -76,7 +76,7 @@ func (n *Node) checkCoins(ctx context.Context, r *op.RequestSplice) (until time.
 
 func checkSplice(r *op.RequestSplice) error {
 	size := max(r.Amount, -r.Amount, leastOfAll(r.All || r.AllIn))
-	if err := cmp.Or(checkAll(r.All || r.AllIn, r.Amount), checkAmount("amount_sat", size, 1), checkAmount("fee_limit_sat", r.FeeLimit, 0)); err != nil {
+	if err := cmp.Or(checkAll(r.All || r.AllIn, r.Amount), checkAmount("amount_sat", size, 1), checkAmount("fee_limit_sat", r.FeeLimit, 0), checkLabel(r.Description)); err != nil {
 		return err
 	}
 	switch {

@@ -8,13 +8,13 @@ import (
 	"fmt"
 	"slices"
 
-	"harborlane.example/spliced/internal/codec"
-	"harborlane.example/spliced/internal/groups/group"
-	"harborlane.example/spliced/internal/groups/move"
-	"harborlane.example/spliced/internal/groups/slot"
-	"harborlane.example/spliced/internal/groups/split"
-	"harborlane.example/spliced/internal/ln"
-	"harborlane.example/spliced/internal/op"
+	"harborlane.example/spliced/internal/base/codec"
+	"harborlane.example/spliced/internal/base/ln"
+	"harborlane.example/spliced/internal/contract/group"
+	"harborlane.example/spliced/internal/contract/op"
+	"harborlane.example/spliced/internal/contract/slot"
+	"harborlane.example/spliced/internal/groupkit/move"
+	"harborlane.example/spliced/internal/groupkit/split"
 )
 
 // Split asks for a new shard, with either half of the slots of a Shard or the one slot of a Peer.
@@ -124,10 +124,16 @@ func (n *Node) beginSplit(ctx context.Context, plan *move.Plan, id uint64, a spl
 				pending = append(pending, g.Members)
 			}
 		}
-		request.Members = n.cfg.Host.ChooseFounders(pending)
-		if request.Members == nil {
+		founders, err := onceReported(ctx, func() ([]int, error) {
+			if founders := n.cfg.Host.ChooseFounders(pending); founders != nil {
+				return founders, nil
+			}
 			return nil, op.Errorf(op.Unavailable, "too few machines or zones are working to found a new shard")
+		})
+		if err != nil {
+			return nil, err
 		}
+		request.Members = founders
 	}
 	return call[move.Status](ctx, n, group.Control, request)
 }

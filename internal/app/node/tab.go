@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"harborlane.example/spliced/internal/cluster/replica"
-	"harborlane.example/spliced/internal/op"
+	"harborlane.example/spliced/internal/contract/op"
 )
 
 // longestTab bounds the wait for a leader that takes no event.

@@ -1,6 +1,6 @@
 package node
 
-import "harborlane.example/spliced/internal/groups/group"
+import "harborlane.example/spliced/internal/contract/group"
 
 // expectingPeers tells the front door each time that this machine of a cluster takes over a shard.
 func (n *Node) expectingPeers(start group.Start) group.Start {

@@ -3,11 +3,13 @@ package node
 import (
 	"context"
 	"errors"
+	"math/rand/v2"
 	"time"
 
 	"harborlane.example/spliced/internal/app/auditlog"
-	"harborlane.example/spliced/internal/groups/group"
-	"harborlane.example/spliced/internal/op"
+	"harborlane.example/spliced/internal/base/format"
+	"harborlane.example/spliced/internal/contract/group"
+	"harborlane.example/spliced/internal/contract/op"
 )
 
 // CreateToken stores a named API token. Package api checks its name and methods.
@@ -18,9 +20,25 @@ func (n *Node) CreateToken(ctx context.Context, r *op.CreateToken) (*op.Token, e
 	return call[op.Token](ctx, n, group.Control, r)
 }
 
-// RevokeToken ends a named token on every machine.
-func (n *Node) RevokeToken(ctx context.Context, r *op.RevokeToken) (*op.Token, error) {
-	return call[op.Token](ctx, n, group.Control, r)
+// Token returns a named token, whether or not it is in force.
+func (n *Node) Token(ctx context.Context, name string) (*op.Token, error) {
+	switch has, err := n.clusterHas(ctx, format.TokenRotation, group.Control); {
+	case err != nil:
+		return nil, err
+	case !has:
+		return nil, op.Errorf(op.Unsupported, "tokens can be rotated only after `spliced cluster finalize`")
+	}
+	return call[op.Token](ctx, n, group.Control, &op.GetToken{Name: name})
+}
+
+// RotateToken takes what Token has returned, with its new terms.
+func (n *Node) RotateToken(ctx context.Context, r *op.RotateToken) (*op.Token, error) {
+	if err := checkAmount("daily_limit_msat", r.Token.DailyLimit, 0); err != nil {
+		return nil, err
+	}
+	rotation := *r
+	rotation.Nonce = rand.Uint64()
+	return call[op.Token](ctx, n, group.Control, &rotation)
 }
 
 // CheckToken returns a named token, if that is in force.

@@ -4,12 +4,13 @@ import (
 	"context"
 	"time"
 
-	"harborlane.example/spliced/internal/codec"
-	"harborlane.example/spliced/internal/groups/feed"
-	"harborlane.example/spliced/internal/groups/group"
-	"harborlane.example/spliced/internal/groups/slot"
-	"harborlane.example/spliced/internal/meter"
-	"harborlane.example/spliced/internal/op"
+	"harborlane.example/spliced/internal/base/codec"
+	"harborlane.example/spliced/internal/contract/group"
+	"harborlane.example/spliced/internal/contract/meter"
+	"harborlane.example/spliced/internal/contract/op"
+	"harborlane.example/spliced/internal/contract/slot"
+	"harborlane.example/spliced/internal/groupkit/feed"
+	"harborlane.example/spliced/internal/groupkit/quarantine"
 )
 
 // Traffic adds up what each shard's leader has counted of late. Only a hub counts.
@@ -69,6 +70,9 @@ func (n *Node) CountedHere(e meter.Event) (count uint64) {
 	}
 	return count
 }
+
+// Quarantined counts the sources of one kind that this machine refuses, because their input causes a panic.
+func (n *Node) Quarantined(kind quarantine.Kind) int { return n.quarantine.Refused(kind, time.Now()) }
 
 // Admission returns this machine's limit on payments in flight, or zero, and how many it has refused for want of room.
 func (n *Node) Admission() (limit int, refused uint64) { return n.admission.Figures() }

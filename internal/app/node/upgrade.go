@@ -9,10 +9,10 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"harborlane.example/spliced/internal/format"
-	"harborlane.example/spliced/internal/groups/group"
-	"harborlane.example/spliced/internal/groups/upgrade"
-	"harborlane.example/spliced/internal/op"
+	"harborlane.example/spliced/internal/base/format"
+	"harborlane.example/spliced/internal/contract/group"
+	"harborlane.example/spliced/internal/contract/op"
+	"harborlane.example/spliced/internal/groupkit/upgrade"
 )
 
 const (
@@ -39,7 +39,7 @@ const (
 // FinalizeUpgrade commits the cluster to the newest format, after which no earlier release can run in it. It returns
 // that format once every group's rows are in it. A repeat only waits.
 func (n *Node) FinalizeUpgrade(ctx context.Context) (format.Number, error) {
-	final, err := n.cfg.Host.FinalFormat()
+	final, err := onceReported(ctx, n.cfg.Host.FinalFormat)
 	if err != nil {
 		return 0, err
 	}

@@ -4,14 +4,18 @@ import (
 	"cmp"
 	"context"
 
-	"harborlane.example/spliced/internal/groups/group"
-	"harborlane.example/spliced/internal/ln"
-	"harborlane.example/spliced/internal/op"
-	"harborlane.example/spliced/internal/splice"
+	"harborlane.example/spliced/internal/base/format"
+	"harborlane.example/spliced/internal/base/ln"
+	"harborlane.example/spliced/internal/contract/group"
+	"harborlane.example/spliced/internal/contract/op"
+	"harborlane.example/spliced/internal/protocol/splice"
 )
 
 // NewAddress returns an unused script of the on-chain wallet.
 func (n *Node) NewAddress(ctx context.Context, r *op.NewAddress) (*op.Address, error) {
+	if err := needs(format.CurrentAddress, "current"); r.Current && err != nil {
+		return nil, err
+	}
 	if n.cfg.Birth != 0 {
 		if err := n.checkAddressesRead(ctx); err != nil {
 			return nil, err
@@ -58,7 +62,7 @@ func (n *Node) Withdraw(ctx context.Context, request *op.Withdraw) (*op.Withdraw
 	if err := cmp.Or(checkAll(r.All, r.Amount), checkOutput(r.Script, cmp.Or(r.Amount, leastOfAll(r.All))), settleFeeRate(&r.FeeRate, false)); err != nil {
 		return nil, err
 	}
-	if err := checkAmount("fee_limit_sat", r.FeeLimit, 0); err != nil {
+	if err := cmp.Or(checkAmount("fee_limit_sat", r.FeeLimit, 0), checkLabel(r.Description)); err != nil {
 		return nil, err
 	}
 	r.FeeLimit = 0 // A retry may bring another.
@@ -66,7 +70,7 @@ func (n *Node) Withdraw(ctx context.Context, request *op.Withdraw) (*op.Withdraw
 		return nil, err
 	}
 	r.FeeLimit = request.FeeLimit
-	return callKeyed[op.Withdrawn](ctx, n, arrived, group.Control, &r, nil)
+	return callKeyed[op.Withdrawn](ctx, n, arrived, group.Control, &r, n.checkAllowed(r.Script))
 }
 
 func checkAll(all bool, amount ln.Sat) error {

@@ -10,9 +10,8 @@ import (
 	"time"
 
 	"harborlane.example/spliced/internal/app/webhook"
-	"harborlane.example/spliced/internal/format"
-	"harborlane.example/spliced/internal/groups/group"
-	"harborlane.example/spliced/internal/op"
+	"harborlane.example/spliced/internal/contract/group"
+	"harborlane.example/spliced/internal/contract/op"
 )
 
 // CreateWebhook stores a webhook that begins with the next event. Package api checks its name, URL and events.
@@ -46,7 +45,7 @@ func (n *Node) GetWebhooks(ctx context.Context, r *op.GetWebhooks) (*op.Webhooks
 
 // ReviewWebhooks stores which of them a rotation has stopped, for a restore to go by. An app's own node has no issuers.
 func (n *Node) ReviewWebhooks(ctx context.Context, issuers []uint64) error {
-	if len(issuers) == 0 || format.Active() < 8 {
+	if len(issuers) == 0 {
 		return nil
 	}
 	_, err := call[op.Done](ctx, n, group.Control, &op.ReviewWebhooks{Issuers: issuers})
@@ -110,9 +109,9 @@ func (s webhookSource) Follow(ctx context.Context, w *op.Webhook, from *op.Webho
 	})
 }
 
-// adopt gives the webhooks their issuers, once the format allows.
+// adopt gives the webhooks their issuers.
 func (s webhookSource) adopt(ctx context.Context) {
-	for format.Active() < 8 || s.node.ReviewWebhooks(ctx, s.issuers) != nil {
+	for s.node.ReviewWebhooks(ctx, s.issuers) != nil {
 		select {
 		case <-ctx.Done():
 			return

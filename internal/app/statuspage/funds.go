@@ -8,8 +8,8 @@ import (
 	"time"
 
 	"harborlane.example/spliced/internal/app/node"
-	"harborlane.example/spliced/internal/ln"
-	"harborlane.example/spliced/internal/op"
+	"harborlane.example/spliced/internal/base/ln"
+	"harborlane.example/spliced/internal/contract/op"
 )
 
 const (
@@ -83,7 +83,8 @@ func (f *funds) Alarms() (alarms []string) {
 	if f.Wallet.FreeCoins == 0 {
 		alarms = append(alarms, "The wallet has no free coin for a settlement or a new channel.")
 	}
-	for _, doubt := range (f.Doubts | f.Wallet.Doubts).Texts() {
+	balance := node.Balance{Totals: op.Totals{Doubts: f.Doubts}, Wallet: *f.Wallet, UnreadBelow: f.UnreadBelow}
+	for _, doubt := range balance.Incomplete() {
 		alarms = append(alarms, fmt.Sprintf("The balances may be incomplete: %s.", doubt))
 	}
 	return alarms

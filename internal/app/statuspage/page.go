@@ -1,5 +1,5 @@
-// Package statuspage is a hub's read-only status page: a shell that anyone may load, and three parts that the
-// shell fetches with a token: the cluster's state, the funds, and the result of a search.
+// Package statuspage is a hub's read-only status page: a shell that anyone may load, and four parts that the
+// shell fetches with a token: the cluster's state, the funds, a report, and the result of a search.
 package statuspage
 
 import (
@@ -20,7 +20,7 @@ const patience = 2 * time.Second
 var (
 	//go:embed index.html page.css page.js
 	shell embed.FS
-	//go:embed body.html funds.html search.html
+	//go:embed body.html funds.html report.html search.html
 	partFiles embed.FS
 	parts     = template.Must(template.New("").Funcs(formats).ParseFS(partFiles, "*"))
 )

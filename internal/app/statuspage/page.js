@@ -1,5 +1,5 @@
-const [main, status, funds, found, login, search, trouble] =
-  ["main", "#status", "#funds", "#found", "#login", "#search", "#trouble"].map((name) => document.querySelector(name));
+const [main, status, funds, found, login, search, reports, trouble] =
+  ["main", "#status", "#funds", "#found", "#login", "#search", "nav", "#trouble"].map((name) => document.querySelector(name));
 
 // A link may bring the token in its fragment, which is never sent. It must not stay in the address bar.
 function fragment() {
@@ -10,7 +10,7 @@ function fragment() {
     history.replaceState(null, "", params.size ? "#" + params : location.pathname);
   }
   login.hidden = Boolean(sessionStorage.token);
-  search.hidden = !login.hidden;
+  search.hidden = reports.hidden = !login.hidden;
   return params;
 }
 
@@ -65,13 +65,20 @@ async function refreshFunds() {
   if (answer?.html && !hasSelection(funds)) show(funds, answer.html);
 }
 
-async function refreshSearch() {
-  const q = fragment().get("q");
-  search.elements.q.value = q;
-  if (!q || !sessionStorage.token) return found.replaceChildren();
-  say(found, "quiet", "Searching…");
-  const answer = await load("search?" + new URLSearchParams({ q }), 40000);
-  if (q !== fragment().get("q")) return;
+// askedFor returns the path of the search or the report that the address names.
+function askedFor() {
+  const params = fragment();
+  if (params.get("q")) return "search?" + new URLSearchParams({ q: params.get("q") });
+  if (params.get("days")) return "report?" + new URLSearchParams({ days: params.get("days") });
+}
+
+async function refreshFound() {
+  const path = askedFor();
+  search.elements.q.value = fragment().get("q");
+  if (!path || !sessionStorage.token) return found.replaceChildren();
+  say(found, "quiet", "Reading…");
+  const answer = await load(path, 130000);
+  if (path !== askedFor()) return;
   if (answer?.problem) say(found, "problem", answer.problem);
   if (answer?.html) show(found, answer.html);
 }
@@ -79,7 +86,7 @@ async function refreshSearch() {
 // Tokens and ids are printable ASCII, and a paste may bring invisible characters.
 const pasted = (form) => form.querySelector("input").value.replace(/[^!-~]/g, "");
 
-const refreshAll = () => Promise.all([refreshStatus(), refreshFunds(), refreshSearch()]);
+const refreshAll = () => Promise.all([refreshStatus(), refreshFunds(), refreshFound()]);
 
 login.addEventListener("submit", (event) => {
   event.preventDefault();
@@ -90,10 +97,10 @@ login.addEventListener("submit", (event) => {
 search.addEventListener("submit", (event) => {
   event.preventDefault();
   history.pushState(null, "", "#" + new URLSearchParams({ q: pasted(search) }));
-  refreshSearch();
+  refreshFound();
 });
 addEventListener("hashchange", () => {
-  if (fragment().has("q")) scrollTo(0, 0);
+  if (askedFor()) scrollTo(0, 0);
   refreshAll();
 });
 
@@ -102,6 +109,6 @@ async function poll(refresh, gap) {
   setTimeout(poll, gap, refresh, gap);
 }
 
-refreshSearch();
+refreshFound();
 poll(refreshStatus, 1000);
 poll(refreshFunds, 5000);

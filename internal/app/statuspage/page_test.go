@@ -9,11 +9,11 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"harborlane.example/spliced/internal/app/node"
+	"harborlane.example/spliced/internal/base/ln"
 	"harborlane.example/spliced/internal/cluster/replica/balance"
-	"harborlane.example/spliced/internal/forwards"
-	"harborlane.example/spliced/internal/ln"
-	"harborlane.example/spliced/internal/meter"
-	"harborlane.example/spliced/internal/op"
+	"harborlane.example/spliced/internal/contract/meter"
+	"harborlane.example/spliced/internal/contract/op"
+	"harborlane.example/spliced/internal/groupkit/forwards"
 )
 
 func fullView(reason string) *view {

@@ -9,9 +9,9 @@ import (
 	"time"
 
 	"harborlane.example/spliced/internal/app/node"
-	"harborlane.example/spliced/internal/forwards"
-	"harborlane.example/spliced/internal/ln"
-	"harborlane.example/spliced/internal/op"
+	"harborlane.example/spliced/internal/base/ln"
+	"harborlane.example/spliced/internal/contract/op"
+	"harborlane.example/spliced/internal/groupkit/forwards"
 )
 
 const (
@@ -32,8 +32,8 @@ type result struct {
 	Forwards *node.ForwardPage
 }
 
-// Search serves, as HTML, what the node knows of the node id or payment hash in the query.
-func Search(n *node.Node) http.Handler {
+// Search serves, as HTML, what the node knows of the node id or payment hash in the query. It leaves out the forwards if checkRight fails.
+func Search(n *node.Node, checkRight func(context.Context, *node.Node) error) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		ctx, cancel := context.WithTimeout(r.Context(), searchPatience)
 		defer cancel()
@@ -50,11 +50,11 @@ func Search(n *node.Node) http.Handler {
 			http.Error(w, "Search for a node id of 66 hex digits, or a payment hash of 64.", http.StatusBadRequest)
 			return
 		}
-		page, err := n.Forwards(ctx, search)
-		found.note("Payments", err)
+		err = checkRight(ctx, n)
 		if err == nil {
-			found.Forwards = page
+			found.Forwards, err = n.Forwards(ctx, search)
 		}
+		found.note("Payments", err)
 		render(w, "search.html", found)
 	})
 }

@@ -12,9 +12,9 @@ import (
 	"golang.org/x/text/message"
 
 	"harborlane.example/spliced/internal/app/node"
-	"harborlane.example/spliced/internal/ln"
-	"harborlane.example/spliced/internal/meter"
-	"harborlane.example/spliced/internal/op"
+	"harborlane.example/spliced/internal/base/ln"
+	"harborlane.example/spliced/internal/contract/meter"
+	"harborlane.example/spliced/internal/contract/op"
 )
 
 const (

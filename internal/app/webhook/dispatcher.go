@@ -11,7 +11,7 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"harborlane.example/spliced/internal/op"
+	"harborlane.example/spliced/internal/contract/op"
 )
 
 // Message is one event as it is posted. A repeat has the same ID.
@@ -53,7 +53,7 @@ func (d *Dispatcher) Assign(hooks []op.Webhook) {
 }
 
 // Run delivers until ctx ends.
-func (d *Dispatcher) Run(ctx context.Context, source Source) { d.run(ctx, source, post) }
+func (d *Dispatcher) Run(ctx context.Context, source Source) { d.run(ctx, source, Post) }
 
 func (d *Dispatcher) run(ctx context.Context, source Source, post poster) {
 	var running sync.WaitGroup

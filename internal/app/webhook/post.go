@@ -43,7 +43,8 @@ var client = &http.Client{
 // poster makes one attempt at a delivery.
 type poster func(ctx context.Context, url string, secret Secret, m Message) error
 
-func post(ctx context.Context, url string, secret Secret, m Message) error {
+// Post makes one signed delivery, in the form of Standard Webhooks.
+func Post(ctx context.Context, url string, secret Secret, m Message) error {
 	request, err := http.NewRequestWithContext(ctx, http.MethodPost, url, bytes.NewReader(m.Body))
 	if err != nil {
 		return err

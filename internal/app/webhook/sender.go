@@ -10,7 +10,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"harborlane.example/spliced/internal/op"
+	"harborlane.example/spliced/internal/contract/op"
 )
 
 const (

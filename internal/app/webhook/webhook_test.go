@@ -16,7 +16,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"harborlane.example/spliced/internal/op"
+	"harborlane.example/spliced/internal/contract/op"
 )
 
 // The values are the test vector of the Standard Webhooks libraries.
@@ -30,7 +30,7 @@ func TestTheSignatureIsTheStandardOne(t *testing.T) {
 func TestARedirectIsNoDelivery(t *testing.T) {
 	server := httptest.NewServer(http.RedirectHandler("/elsewhere", http.StatusFound))
 	defer server.Close()
-	require.EqualError(t, post(t.Context(), server.URL, Secret{1}, Message{}), "HTTP status 302")
+	require.EqualError(t, Post(t.Context(), server.URL, Secret{1}, Message{}), "HTTP status 302")
 }
 
 const events, batch = 240, 4

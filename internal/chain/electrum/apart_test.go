@@ -80,7 +80,7 @@ func TestOneServersPaddingUsesUpNoOthersBudget(t *testing.T) {
 				w.down[independent].Store(true) // A new session would lack that head start.
 				f.read(time.Minute)
 				f.requireOnly(cheat)
-				require.Empty(w, w.sight().Blind, w.sight().Reason)
+				require.Empty(w, w.sight().ChainUnsynced, w.sight().Reason)
 			})
 		})
 	}
@@ -121,7 +121,7 @@ func TestWhatOneServerFindsTooLargeIsNoGapOnceAnotherHasGivenIt(t *testing.T) {
 		defer w.stop()
 		f.read(5 * time.Second)
 		f.requireOnly(large)
-		require.Empty(w, w.sight().Blind, w.sight().Reason)
+		require.Empty(w, w.sight().ChainUnsynced, w.sight().Reason)
 		require.Empty(w, w.client.Lookout().Duty(time.Now()))
 	})
 }
@@ -206,6 +206,6 @@ func TestAServerThatLeadsAReaderPastALargeHistoryEndsNoOthersSession(t *testing.
 		w.down[independent].Store(true)
 		f.read(10 * time.Minute)
 		require.Len(w, f.query.Read.Txs, deposits)
-		require.Empty(w, w.sight().Blind, w.sight().Reason)
+		require.Empty(w, w.sight().ChainUnsynced, w.sight().Reason)
 	})
 }

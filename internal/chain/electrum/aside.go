@@ -38,6 +38,8 @@ type aside struct {
 	// known says which transactions the server has, and unscannable which blocks it has not given whole.
 	known       map[chainhash.Hash]bool
 	unscannable map[int32]bool
+	// parents says whether the server has the transaction of each output whose history lacks it.
+	parents map[wire.OutPoint]bool
 	// old says that the server cannot look up an outpoint.
 	old bool
 }
@@ -49,7 +51,7 @@ func (s *session) currentAside() *aside {
 	if tip := s.announced(); tip != s.aside.tip {
 		s.aside = aside{
 			tip: tip, asked: map[wire.OutPoint]bool{}, spends: spenders{}, lists: map[listID][]entry{}, old: s.aside.old,
-			known: map[chainhash.Hash]bool{}, unscannable: map[int32]bool{},
+			known: map[chainhash.Hash]bool{}, unscannable: map[int32]bool{}, parents: map[wire.OutPoint]bool{},
 		}
 	}
 	return &s.aside
@@ -88,7 +90,7 @@ func (s *session) findSpenders(q *chain.Query, f *chain.Filter, outputs outputSe
 	for _, at := range s.hidden(q, f, outputs) {
 		if !a.old && !a.asked[at] {
 			a.asked[at] = true
-			requests[at] = newRequest(new(answer), "blockchain.outpoint.get_status", at.Hash, at.Index, fmt.Sprintf("%x", outputs[at].Out.PkScript))
+			requests[at] = newRequest(new(*answer), "blockchain.outpoint.get_status", at.Hash, at.Index, fmt.Sprintf("%x", outputs[at].Out.PkScript))
 		}
 	}
 	if len(requests) == 0 {
@@ -97,7 +99,7 @@ func (s *session) findSpenders(q *chain.Query, f *chain.Filter, outputs outputSe
 	err := s.callAside(outpointVersion, outpointVersion, slices.Collect(maps.Values(requests))...)
 	a.old = errors.Is(err, errOldServer)
 	for at, r := range requests {
-		if found := r.result.(*answer); err == nil && r.refusal == nil {
+		if found := *r.result.(**answer); err == nil && found != nil {
 			a.spends[at] = entry{ID: found.ID, Height: found.Height}
 		}
 	}
@@ -128,7 +130,7 @@ func (s *session) hidden(q *chain.Query, f *chain.Filter, outputs outputSet) (al
 	for d, ours := range coins {
 		if !counted[d.script] {
 			counted[d.script] = true
-			for _, e := range s.unspentIn(d.script) {
+			for _, e := range s.deposits(d.script) {
 				unspent[deposit{d.script, e.ID.hash}]++
 			}
 		}
@@ -139,7 +141,15 @@ func (s *session) hidden(q *chain.Query, f *chain.Filter, outputs outputSet) (al
 	return all
 }
 
-// unspentIn stands in for the history of a wallet's script that is too long to give. It lacks the spends, and what they have spent.
+// deposits is unspentIn for a wallet's script. A server may refuse every address, and each list takes a connection, so there is a limit for each block.
+func (s *session) deposits(script scriptHash) []entry {
+	if a := s.currentAside(); len(a.lists) >= maxCoinsAsked {
+		return a.lists[listID{"listunspent", script}]
+	}
+	return s.unspentIn(script)
+}
+
+// unspentIn stands in for the history of a script that is too long to give. It lacks the spends, and what they have spent.
 func (s *session) unspentIn(script scriptHash) []entry {
 	return s.listAside(listID{"listunspent", script})
 }

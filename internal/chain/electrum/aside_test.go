@@ -9,8 +9,8 @@ import (
 	"github.com/btcsuite/btcd/wire/v2"
 	"github.com/stretchr/testify/require"
 
-	"harborlane.example/spliced/internal/bolt3"
-	"harborlane.example/spliced/internal/curve"
+	"harborlane.example/spliced/internal/bolt/bolt3"
+	"harborlane.example/spliced/internal/crypto/curve"
 )
 
 func TestAFloodOfTheFundingsScriptHidesNothingFromAServerThatFindsOutpoints(t *testing.T) {
@@ -33,13 +33,13 @@ func TestAFloodOfTheFundingsScriptHidesNothingFromAServerThatFindsOutpoints(t *t
 				w.fronts[independent].Outpoints = true
 				w.start()
 				f.read(time.Minute)
-				require.Empty(w, w.sight().Blind, w.sight().Reason)
+				require.Empty(w, w.sight().ChainUnsynced, w.sight().Reason)
 				cheat := spend(funding, 0, 90_000)
 				require.NoError(w, w.sim.Submit(cheat))
 				w.mine(1)
 				f.read(time.Minute)
 				f.requireOnly(cheat)
-				require.Empty(w, w.sight().Blind, w.sight().Reason)
+				require.Empty(w, w.sight().ChainUnsynced, w.sight().Reason)
 			})
 		})
 	}

@@ -3,6 +3,7 @@ package electrum
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -76,7 +77,8 @@ func (c *Client) concludeBroadcasts(now time.Time) {
 				c.callbacks = append(c.callbacks, func() { done(verdict) })
 			}
 		}
-		return !out.concluded.IsZero() && (len(out.verdicts) == len(c.servers) || now.Sub(out.concluded) > offerFor)
+		answered := len(out.verdicts) == len(c.servers) && !slices.ContainsFunc(c.servers, func(one *server) bool { return isHeldBack(out.verdicts[one]) })
+		return !out.concluded.IsZero() && (answered || now.Sub(out.concluded) > offerFor)
 	})
 }
 
@@ -152,11 +154,15 @@ func (c *Client) drainOutbox() {
 	}
 }
 
-// broadcast runs until the session ends.
-func (s *session) broadcast() error {
+// broadcast runs until the session ends. metered says that the server charges for refusals.
+func (s *session) broadcast(metered bool) error {
 	for cheap := (txSet{}); s.ctx.Err() == nil; {
+		var held error
 		s.client.mu.Lock()
 		out := s.client.nextFor(s.server)
+		if out != nil && metered {
+			held = s.client.holdBack(s.server, out.tx)
+		}
 		s.client.mu.Unlock()
 		if out == nil {
 			select {
@@ -165,17 +171,24 @@ func (s *session) broadcast() error {
 			}
 			continue
 		}
-		verdict := s.offer(out.tx, cheap)
+		verdict := s.offer(out.tx, held, cheap)
 		if s.ctx.Err() == nil {
-			s.client.update(func() { out.verdicts[s.server] = verdict })
+			s.client.update(func() {
+				out.verdicts[s.server] = verdict
+				s.server.sent.note(out, verdict)
+			})
 		}
 	}
 	return context.Cause(s.ctx)
 }
 
 // offer keeps in cheap what the mempool refuses for its own fee. A commitment cannot raise that, and gets in only together with its child.
-func (s *session) offer(tx *wire.MsgTx, cheap txSet) error {
-	refusal := s.call(new(json.RawMessage), "blockchain.transaction.broadcast", chain.Hex(chain.EncodeTx(tx)))
+// held, if set, stands in for the server's refusal of the transaction by itself.
+func (s *session) offer(tx *wire.MsgTx, held error, cheap txSet) error {
+	refusal := held
+	if held == nil {
+		refusal = s.submit(new(json.RawMessage), "blockchain.transaction.broadcast", chain.Hex(chain.EncodeTx(tx)))
+	}
 	switch {
 	case refusal == nil || chain.AlreadyKnown(refusal) || chain.Says(refusal, "already in block chain", "already in utxo set"):
 		delete(cheap, tx.TxHash())
@@ -193,15 +206,24 @@ func (s *session) offer(tx *wire.MsgTx, cheap txSet) error {
 			txs = append(txs, chain.EncodeTx(parent))
 		}
 	}
-	if len(txs) == 0 || !chain.Says(refusal, "missingorspent", "Missing inputs", "missing-inputs") {
+	if len(txs) == 0 || !chain.Says(refusal, missingInput...) {
 		return refusal
 	}
 	var result struct {
 		Success bool
 		Errors  json.RawMessage
 	}
-	if err := s.call(&result, "blockchain.transaction.broadcast_package", append(txs, chain.EncodeTx(tx))); err != nil || result.Success {
+	if err := s.submit(&result, "blockchain.transaction.broadcast_package", append(txs, chain.EncodeTx(tx))); err != nil || result.Success {
 		return err
 	}
 	return fmt.Errorf("the package is refused: %.*q", maxReason, result.Errors)
+}
+
+// submit makes a call, and charges its refusal to the allowance for broadcasts.
+func (s *session) submit(result any, method string, txs any) error {
+	err := s.call(result, method, txs)
+	if _, refused := errors.AsType[*chain.RPCError](err); refused {
+		s.server.broadcasts.spend(refusalCost)
+	}
+	return err
 }

@@ -60,6 +60,8 @@ type knownOutput struct {
 	Out *wire.TxOut
 	// Certain says that it is from its transaction or the node's own records, and not from a server's list.
 	Certain bool
+	// Mined says that a server has once listed its transaction in a block.
+	Mined bool
 }
 
 func newCache() *cache {
@@ -109,6 +111,15 @@ func (c *cache) addOutput(o knownOutput) {
 	// The script may be a slice of all its transaction's.
 	o.Out = wire.NewTxOut(o.Out.Value, bytes.Clone(o.Out.PkScript))
 	c.outputs[o.At], c.unsaved = o, true
+}
+
+func (c *cache) markMined(at wire.OutPoint) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if o, known := c.outputs[at]; known && !o.Mined {
+		o.Mined = true
+		c.outputs[at], c.unsaved = o, true
+	}
 }
 
 func (c *cache) load(path string) {

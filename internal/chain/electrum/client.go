@@ -85,7 +85,8 @@ type Client struct {
 
 var _ chain.LightSource = (*Client)(nil)
 
-// Dial returns once a server has shown its chain. It fails if all do, unless it may be Offline.
+// Dial returns once a server has shown its chain. It fails if all do, unless it may be Offline. With an Offline.After of zero
+// it returns at once, and only the Lookout tells of failures.
 func Dial(ctx context.Context, cfg Config) (*Client, error) {
 	rate, floating, err := chain.InitialRate(cfg.Fees)
 	if err != nil {
@@ -112,7 +113,9 @@ func Dial(ctx context.Context, cfg Config) (*Client, error) {
 	for _, one := range c.servers {
 		c.running.Go(func() { c.keepConnected(c.ctx, one) })
 	}
-	if err := c.meet(ctx, cfg.Offline); err != nil {
+	if cfg.Offline != nil && cfg.Offline.After == 0 {
+		c.running.Go(c.meetBehind)
+	} else if err := c.meet(ctx, cfg.Offline); err != nil {
 		c.Close()
 		return nil, fmt.Errorf("chain server: %w", err)
 	}
@@ -136,6 +139,13 @@ func (c *Client) openFiles(dir string) (save func() error) {
 	return func() error {
 		return errors.Join(file.save(c.network, c.headers(), c.lowestReader()), c.cache.save(outputs), c.scans.save(scanned),
 			allowances.save(), clock.save(c.clockLead()))
+	}
+}
+
+// meetBehind spares calls the wait for servers that all fail at once, as they do with no network.
+func (c *Client) meetBehind() {
+	if err := c.meet(c.ctx, &chain.Offline{After: beat}); errors.Is(err, errWrongNetwork) {
+		c.lookout.Absent(time.Now(), err)
 	}
 }
 

@@ -14,10 +14,10 @@ import (
 	"github.com/btcsuite/btcd/wire/v2"
 	"github.com/stretchr/testify/require"
 
+	"harborlane.example/spliced/internal/base/ln"
 	"harborlane.example/spliced/internal/chain"
 	"harborlane.example/spliced/internal/chain/consensus"
 	"harborlane.example/spliced/internal/lab/simchain"
-	"harborlane.example/spliced/internal/ln"
 )
 
 func TestOneHonestServerShowsASpendAndRelaysTheAnswer(t *testing.T) {
@@ -38,7 +38,7 @@ func TestOneHonestServerShowsASpendAndRelaysTheAnswer(t *testing.T) {
 					if liar == hubs {
 						require.Empty(w, w.sight().Reason)
 					} else if lie == simchain.Lag || lie == simchain.Stall || lie == simchain.ForgeHeaders {
-						require.NotEmpty(w, w.sight().Blind)
+						require.NotEmpty(w, w.sight().ChainUnsynced)
 					}
 
 					penalty := spend(wire.OutPoint{Hash: cheat.TxHash()}, 1, 80_000)
@@ -94,12 +94,12 @@ func TestWhatTheHubHidWhileAloneIsReplayed(t *testing.T) {
 			}
 			replay := await(func(done func(*chain.Block)) { w.client.NextMatching(f.query, done) })
 			require.True(w, replay.Replay)
-			require.True(w, w.sight().Blind != "" || w.sight().Waking, "it takes no payment before it has read that")
+			require.True(w, w.sight().ChainUnsynced != "" || w.sight().Waking, "it takes no payment before it has read that")
 			f.asked = nil
 			f.read(time.Minute)
 			f.requireOnly(cheat)
 			require.Equal(w, 1, f.replays)
-			require.Empty(w, w.sight().Blind)
+			require.Empty(w, w.sight().ChainUnsynced)
 		})
 	}
 }
@@ -142,7 +142,7 @@ func TestASpendIsFollowedThroughAReorg(t *testing.T) {
 		w.cfg.Offline = &chain.Offline{After: time.Second}
 		w.start()
 		require.Equal(w, w.sim.Tip(), w.client.Tip(), "the file has the new branch")
-		require.Equal(w, chain.Silent, w.sight().Blind)
+		require.Equal(w, chain.Silent, w.sight().ChainUnsynced)
 	})
 }
 
@@ -160,7 +160,7 @@ func TestTraffic(t *testing.T) {
 			f.read(10 * time.Minute)
 		}
 		day := 4 * w.traffic()
-		require.Empty(w, w.sight().Blind)
+		require.Empty(w, w.sight().ChainUnsynced)
 
 		w.client.Close()
 		w.start()
@@ -191,7 +191,7 @@ func TestASuspensionEndsWhatTheServersHadSaid(t *testing.T) {
 		require.True(w, w.sight().Waking)
 		w.fronts[independent].Tell(simchain.Honest)
 		time.Sleep(time.Minute)
-		require.False(w, w.sight().Waking || w.sight().Blind != "")
+		require.False(w, w.sight().Waking || w.sight().ChainUnsynced != "")
 	})
 }
 
@@ -333,7 +333,7 @@ func TestAFloodedScriptHoldsUpNoOther(t *testing.T) {
 			w.start()
 			f.read(time.Minute)
 			f.requireOnly(cheat)
-			require.Equal(w, ours, w.sight().Blind != "", w.sight().Reason)
+			require.Equal(w, ours, w.sight().ChainUnsynced != "", w.sight().Reason)
 		})
 	}
 }

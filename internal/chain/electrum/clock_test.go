@@ -29,7 +29,7 @@ func TestShortRunsTellAFastClockFromAStall(t *testing.T) {
 			after time.Duration
 			// age is that of a new block by our clock, or zero if there is none.
 			age  time.Duration
-			want chain.Blindness
+			want chain.UnsyncedCause
 		}{
 			{9 * time.Hour, 8 * time.Hour, chain.Stale},
 			{time.Hour, 0, chain.Stale},
@@ -43,7 +43,7 @@ func TestShortRunsTellAFastClockFromAStall(t *testing.T) {
 				w.sim.Mine(time.Now().Add(-run.age))
 			}
 			w.start()
-			require.Equal(w, run.want, w.sight().Blind, "run %d", i)
+			require.Equal(w, run.want, w.sight().ChainUnsynced, "run %d", i)
 			w.stop()
 		}
 	})
@@ -63,6 +63,6 @@ func TestOldBlocksInSmallStepsDoNotPassForAFastClock(t *testing.T) {
 		}
 		w.stop()
 		w.start()
-		require.Equal(w, chain.Stale, w.sight().Blind)
+		require.Equal(w, chain.Stale, w.sight().ChainUnsynced)
 	})
 }

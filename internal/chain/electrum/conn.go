@@ -26,6 +26,8 @@ const (
 	// A server is given up if it owes an answer and sends nothing for silence, or has not answered a window after slowest.
 	silence = 15 * time.Second
 	slowest = 3 * time.Minute
+	// An answer of largeAnswer, such as a full run of headers, begins that time anew. maxAnswers bounds how often.
+	largeAnswer = 256 << 10
 )
 
 // request is one call. After its batch, either refusal is set or result has been filled in.
@@ -60,6 +62,8 @@ type link struct {
 	window atomic.Int64
 	// tooLarge has the ids of the transactions that the server will not give for their size.
 	tooLarge sync.Map
+	// refused has the server's refusal for each watched script whose status or history it has not given.
+	refused sync.Map
 
 	mu      sync.Mutex
 	lastID  uint64
@@ -88,6 +92,9 @@ func (c *conn) read(notify func(message)) error {
 		m, err := parseMessage(lines.Bytes())
 		if err != nil {
 			return fmt.Errorf("it has sent a malformed message: %.*s", maxReason, err.Error())
+		}
+		if m.ignored {
+			continue
 		}
 		if m.tip != nil || m.script != nil {
 			notify(m)
@@ -181,6 +188,9 @@ func (c *conn) exchange(requests []*request, room *int) error {
 			return context.Cause(c.ctx)
 		}
 		r := requests[m.id-requests[0].ID]
+		if len(m.result) >= largeAnswer {
+			late = time.After(slowest)
+		}
 		*room -= len(m.result)
 		if *room < 0 {
 			return errOversized

@@ -1,8 +1,10 @@
 package electrum
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
+	"math"
 	"slices"
 	"time"
 
@@ -175,7 +177,35 @@ func (c *Client) blockFor(r *reader) *chain.Block {
 	}
 	b := chain.NewFilteredBlock(height, c.best.at(height), r.Filter, filter.Select(minedAt(height, results)))
 	b.Replay, b.Provisional = replay, !vouched || searching
+	if !replay {
+		b.ChainEmpty(c.lastEmpty(r, height), c.best.at)
+	}
 	return b
+}
+
+// maxEmptyRun bounds the blocks that a reader takes in one Step. It is far below chain.RecheckDepth, so a transaction
+// that is proved during a run still causes its replay.
+const maxEmptyRun = 504
+
+// lastEmpty returns the end of the run of blocks after a height in which no server has found anything for a reader.
+// Each server that has searched that height has searched the whole run.
+func (c *Client) lastEmpty(r *reader, height int32) int32 {
+	last := min(height+maxEmptyRun, c.best.Height())
+	for _, one := range c.servers {
+		found := c.resultFor(one, r)
+		if found == nil {
+			continue
+		}
+		if searched := min(one.findings.upTo.Height, cmp.Or(found.until, math.MaxInt32)); searched >= height {
+			last = min(last, searched)
+		}
+		for _, tx := range found.txs {
+			if tx.block.Height > height {
+				last = min(last, tx.block.Height-1)
+			}
+		}
+	}
+	return last
 }
 
 // minedAt returns all that any server has proved to be in a block, in its order. Two servers may have checked different witnesses

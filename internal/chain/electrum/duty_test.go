@@ -36,7 +36,7 @@ func (f *follower) runUntilOffDuty() time.Duration {
 	began := time.Now()
 	for {
 		f.read(200 * time.Millisecond)
-		if sight := f.sight(); sight.Blind == "" && !sight.Waking && f.query.After == f.client.Tip() && f.client.Lookout().Duty(time.Now()) == "" {
+		if sight := f.sight(); sight.ChainUnsynced == "" && !sight.Waking && f.query.After == f.client.Tip() && f.client.Lookout().Duty(time.Now()) == "" {
 			return time.Since(began)
 		}
 		require.Less(f, time.Since(began), 10*time.Minute)

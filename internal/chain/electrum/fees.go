@@ -4,8 +4,8 @@ import (
 	"slices"
 	"time"
 
+	"harborlane.example/spliced/internal/base/ln"
 	"harborlane.example/spliced/internal/chain"
-	"harborlane.example/spliced/internal/ln"
 )
 
 // rateMemory is the number of blocks after which the last estimate is no better a guess than the one that a node starts with.

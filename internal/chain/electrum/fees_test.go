@@ -10,8 +10,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"harborlane.example/spliced/internal/base/ln"
 	"harborlane.example/spliced/internal/lab/simchain"
-	"harborlane.example/spliced/internal/ln"
 )
 
 func TestARateThatNoServerRepeatsBecomesUnknown(t *testing.T) {

@@ -2,6 +2,7 @@ package electrum
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -195,9 +196,9 @@ func (txs txSet) output(at wire.OutPoint) *wire.TxOut {
 	return nil
 }
 
-// readLists calls get_history or listunspent for each script. A list is nil if it is too long for the server.
-func (c *conn) readLists(method string, scripts []scriptHash) (map[scriptHash]*list[entry], error) {
-	lists := map[scriptHash]*list[entry]{}
+// askLists calls get_history or listunspent for each script. A list is nil if the server has not given it, and refusals then says why.
+func (c *conn) askLists(method string, scripts []scriptHash) (lists map[scriptHash]*list[entry], refusals map[scriptHash]error, err error) {
+	lists, refusals = map[scriptHash]*list[entry]{}, map[scriptHash]error{}
 	var requests []*request
 	for _, script := range scripts {
 		if lists[script] == nil {
@@ -205,17 +206,32 @@ func (c *conn) readLists(method string, scripts []scriptHash) (map[scriptHash]*l
 			requests = append(requests, newRequest(lists[script], "blockchain.scripthash."+method, script))
 		}
 	}
-	err := c.batch(requests...)
+	err = c.batch(requests...)
 	for _, r := range requests {
-		if err == nil && !tooLong(r.refusal) {
-			err = r.refusal
+		if script := r.Params[0].(scriptHash); *lists[script] == nil {
+			refusals[script] = cmp.Or(r.refusal, errNoList)
+		}
+	}
+	return lists, refusals, err
+}
+
+var errNoList = errors.New("it answers with no list")
+
+// readLists is askLists for a look-up. It fails at a refusal that another try may not meet.
+func (c *conn) readLists(method string, scripts []scriptHash) (map[scriptHash]*list[entry], error) {
+	lists, refusals, err := c.askLists(method, scripts)
+	for script, refusal := range refusals {
+		if _, known := c.refused.Load(script); !known && !tooLong(refusal) {
+			err = cmp.Or(err, refusal)
 		}
 	}
 	return lists, err
 }
 
 // tooLong reports whether a server has refused a list for its length, which asking again would not change.
-func tooLong(err error) bool { return chain.Says(err, "too large", "too many", "Too many") }
+func tooLong(err error) bool {
+	return chain.Says(err, "too large", "too many", "Too many", "index entries, query may take too long")
+}
 
 func spends(tx *wire.MsgTx, at wire.OutPoint) bool {
 	return tx != nil && slices.ContainsFunc(tx.TxIn, func(in *wire.TxIn) bool { return in.PreviousOutPoint == at })

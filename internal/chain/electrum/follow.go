@@ -13,14 +13,28 @@ import (
 
 var errWrongNetwork = errors.New("wrong network")
 
+// A server gives at most headersPerCall for one request. The headersAtOnce that are asked for together take 1.6 MB.
+const (
+	headersPerCall = 2016
+	headersAtOnce  = 5 * headersPerCall
+)
+
 func (c *conn) readHeaders(from, count int32) ([]byte, error) {
-	var run headerRun
-	if err := c.call(&run, "blockchain.block.headers", from, count); err != nil {
+	runs := make([]headerRun, (count+headersPerCall-1)/headersPerCall)
+	requests := make([]*request, len(runs))
+	for i := range runs {
+		done := int32(i) * headersPerCall
+		requests[i] = newRequest(&runs[i], "blockchain.block.headers", from+done, min(headersPerCall, count-done))
+	}
+	if err := c.demand(requests...); err != nil {
 		return nil, err
 	}
-	raw := run.bytes()
-	if len(raw) != int(count)*headerSize {
-		return nil, fmt.Errorf("it does not give the %d headers from height %d", count, from)
+	var raw []byte
+	for i := range runs {
+		raw = append(raw, runs[i].bytes()...)
+		if len(raw) != int(min(count, int32(i+1)*headersPerCall))*headerSize {
+			return nil, fmt.Errorf("it does not give the %d headers from height %d", count, from)
+		}
 	}
 	return raw, nil
 }
@@ -33,10 +47,10 @@ func (s *session) follow(tip *announcement) (chain.Cursor, error) {
 	}
 	defer s.takeTurn()()
 	branch, fork, err := s.findFork(tip)
-	for at := fork; err == nil && at < tip.Height; at += s.client.network.Period() {
+	for at := fork; err == nil && at < tip.Height; at += headersAtOnce {
 		raw := []byte(tip.Header)
 		if at+1 < tip.Height {
-			raw, err = s.readHeaders(at+1, min(tip.Height-at, s.client.network.Period()))
+			raw, err = s.readHeaders(at+1, min(tip.Height-at, headersAtOnce))
 		}
 		if err == nil {
 			branch, err = branch.extend(at, raw)

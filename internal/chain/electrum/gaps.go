@@ -51,6 +51,9 @@ func errTooLarge(id chainhash.Hash) error {
 // gapIn says what is missing from a script's history, apart from a transaction that is of no interest.
 func (s *session) gapIn(q *chain.Query, script []byte, apart chainhash.Hash) error {
 	hash := hashScript(script)
+	if refusal := s.refusalOf(hash); refusal != nil && !tooLong(refusal) {
+		return fmt.Errorf("it refuses the history of script %x: %w", script, refusal)
+	}
 	if s.lacksHistory(hash) {
 		return fmt.Errorf("it finds the history of script %x too long to give", script)
 	}

@@ -145,7 +145,7 @@ func TestWhatASessionHasReadIsNoFlood(t *testing.T) {
 		}
 		f.read(time.Minute)
 		require.Len(w, f.query.Read.Txs, shortHistory+2)
-		require.Empty(w, w.sight().Blind, w.sight().Reason)
+		require.Empty(w, w.sight().ChainUnsynced, w.sight().Reason)
 	})
 }
 

@@ -17,7 +17,7 @@ import (
 	"github.com/btcsuite/btcd/wire/v2"
 	"github.com/stretchr/testify/require"
 
-	"harborlane.example/spliced/internal/bolt3"
+	"harborlane.example/spliced/internal/bolt/bolt3"
 	"harborlane.example/spliced/internal/chain"
 	"harborlane.example/spliced/internal/lab/simchain"
 )
@@ -149,7 +149,7 @@ func TestAPeersLookUpsCostABoundedAmount(t *testing.T) {
 			w.lookUpForPeer(inputs, 0)
 		}
 		require.LessOrEqual(w, asked.Load(), int32(wholeAllowance))
-		require.Empty(w, w.sight().Blind)
+		require.Empty(w, w.sight().ChainUnsynced)
 		time.Sleep(20 * time.Minute)
 		require.Equal(w, len(inputs), w.lookUpForPeer(inputs, 0))
 	})
@@ -207,7 +207,7 @@ func TestWhatAServerCannotGiveHidesNoCloseAndIsReported(t *testing.T) {
 				w.start()
 				f.read(time.Minute)
 				f.requireOnly(cheat)
-				require.Empty(w, w.sight().Blind)
+				require.Empty(w, w.sight().ChainUnsynced)
 				require.Contains(w, w.sight().Omission, "more coins")
 			})
 		})
@@ -250,7 +250,7 @@ func TestAHistoryThatASessionCannotHoldIsReadInWindows(t *testing.T) {
 				}
 				f.read(time.Minute)
 				require.Len(w, f.query.Read.Txs, count)
-				require.Empty(w, w.sight().Blind, w.sight().Reason)
+				require.Empty(w, w.sight().ChainUnsynced, w.sight().Reason)
 			})
 		})
 	}
@@ -290,7 +290,7 @@ func TestABlockOfPaddedDustHidesNoClose(t *testing.T) {
 		w.start()
 		f.read(time.Minute)
 		require.Len(w, f.query.Read.Txs, len(coins)+1)
-		require.Empty(w, w.sight().Blind, w.sight().Reason)
+		require.Empty(w, w.sight().ChainUnsynced, w.sight().Reason)
 	})
 }
 
@@ -353,9 +353,9 @@ func TestABlockThatIsSeenToArriveIsNewWhateverOurClockSays(t *testing.T) {
 		require.Contains(w, w.sight().Reason, "clock")
 		w.sim.Mine(time.Now().Add(-4 * time.Hour))
 		time.Sleep(time.Minute)
-		require.Empty(w, w.sight().Blind)
+		require.Empty(w, w.sight().ChainUnsynced)
 		time.Sleep(3 * time.Hour)
-		require.Equal(w, chain.Stale, w.sight().Blind)
+		require.Equal(w, chain.Stale, w.sight().ChainUnsynced)
 	})
 }
 

@@ -32,6 +32,9 @@ type message struct {
 
 	script *scriptHash
 	status status
+
+	// ignored marks any other notification, such as server.ping, which the protocol lets a server send at any time.
+	ignored bool
 }
 
 // scriptHash is how the protocol names a script.
@@ -79,23 +82,24 @@ func parseMessage(line []byte) (m message, err error) {
 		ID            uint64
 		Result, Error json.RawMessage
 		Method        string
-		Params        [2]json.RawMessage
+		Params        json.RawMessage
 	}
 	if err := json.Unmarshal(line, &raw); err != nil {
 		return m, err
 	}
+	var params [2]json.RawMessage
 	switch raw.Method {
 	case "":
 		return message{id: raw.ID, result: raw.Result, refusal: parseRefusal(raw.Error)}, nil
 	case subscribeHeaders:
 		m.tip = new(announcement)
-		err = json.Unmarshal(raw.Params[0], m.tip)
+		err = errors.Join(json.Unmarshal(raw.Params, &params), json.Unmarshal(params[0], m.tip))
 	case subscribeScript:
 		var script txID
-		err = errors.Join(json.Unmarshal(raw.Params[0], &script), json.Unmarshal(raw.Params[1], &m.status))
+		err = errors.Join(json.Unmarshal(raw.Params, &params), json.Unmarshal(params[0], &script), json.Unmarshal(params[1], &m.status))
 		m.script = &script.hash
 	default:
-		err = fmt.Errorf("nothing subscribed to %.40q", raw.Method)
+		m.ignored = true
 	}
 	return m, err
 }

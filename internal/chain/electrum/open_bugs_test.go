@@ -7,9 +7,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"harborlane.example/spliced/internal/base/ln"
 	"harborlane.example/spliced/internal/lab/openbugs"
 	"harborlane.example/spliced/internal/lab/simchain"
-	"harborlane.example/spliced/internal/ln"
 )
 
 // Its server cannot look up an outpoint, gives neither list of any script that the spend pays, and meters its clients.
@@ -22,7 +22,7 @@ func TestOpenBugAFloodOfTheFundingsScriptHidesItsSpend(t *testing.T) {
 		w.mine(1)
 		w.start()
 		f.read(time.Minute)
-		require.NotEmpty(w, w.sight().Blind)
+		require.NotEmpty(w, w.sight().ChainUnsynced)
 		openbugs.Expect(w.T, "light-1", len(f.query.Read.Txs) > 0, "an honest server shows a close", w.sight().Reason)
 	})
 }
@@ -35,7 +35,7 @@ func TestOpenBugASweptAnchorIsNoMark(t *testing.T) {
 		w.cheatAndSweep(funding)
 		w.start()
 		f.read(time.Minute)
-		require.NotEmpty(w, w.sight().Blind)
+		require.NotEmpty(w, w.sight().ChainUnsynced)
 		openbugs.Expect(w.T, "sifter-3", len(f.query.Read.Txs) > 0, "a server that lists unspent outputs shows a close", w.sight().Reason)
 	})
 }
@@ -61,7 +61,7 @@ func TestOpenBugANewlyFastClockBlindsARunUntilItsFirstBlock(t *testing.T) {
 		time.Sleep(4 * time.Hour)
 		w.sim.Mine(time.Now().Add(-4 * time.Hour))
 		w.start()
-		openbugs.Expect(w.T, "servers-16", w.sight().Blind == "", "a phone whose clock is fast sees from its start", w.sight().Reason)
+		openbugs.Expect(w.T, "servers-16", w.sight().ChainUnsynced == "", "a phone whose clock is fast sees from its start", w.sight().Reason)
 	})
 }
 
@@ -88,6 +88,6 @@ func TestOpenBugServersThatAllHideACloseAreBelieved(t *testing.T) {
 		w.fronts[hubs].Tell(simchain.Hide)
 		w.start()
 		f.read(time.Minute)
-		openbugs.Expect(w.T, "unlisted-10", len(f.query.Read.Txs) > 0 || w.sight().Blind != "", "a phone sees a close, or knows that it cannot")
+		openbugs.Expect(w.T, "unlisted-10", len(f.query.Read.Txs) > 0 || w.sight().ChainUnsynced != "", "a phone sees a close, or knows that it cannot")
 	})
 }

@@ -9,8 +9,8 @@ import (
 
 	"github.com/btcsuite/btcd/wire/v2"
 
+	"harborlane.example/spliced/internal/base/ln"
 	"harborlane.example/spliced/internal/chain"
-	"harborlane.example/spliced/internal/ln"
 )
 
 // Electrum has no gettxout. An output is looked up in the list of its script's unspent ones. That list leaves out what the
@@ -97,7 +97,10 @@ func (c *Client) lookUpAt(tip chain.Cursor, outpoints []wire.OutPoint, read func
 		}
 		found, err := read(s, tip)
 		if errors.Is(err, errOversized) || errors.Is(err, errOverdrawn) { // It would end the next session too.
-			return nil, nil
+			found, err = map[wire.OutPoint]chain.Output{}, nil
+			for _, at := range outpoints {
+				found[at] = chain.Output{Unknown: true}
+			}
 		}
 		return found, err
 	})
@@ -113,7 +116,7 @@ func (c *Client) agreed(outpoints []wire.OutPoint, answers []answer[map[wire.Out
 		out := answers[0].value[at]
 		for _, a := range answers[1:] {
 			if other := a.value[at]; !other.Unspent || other.Amount != out.Amount || !bytes.Equal(other.Script, out.Script) {
-				out = chain.Output{}
+				out = chain.Output{Unknown: !out.Gone() && !other.Gone() && (out.Unknown || other.Unknown)}
 			}
 		}
 		if out.Unspent {
@@ -124,7 +127,7 @@ func (c *Client) agreed(outpoints []wire.OutPoint, answers []answer[map[wire.Out
 	return outputs
 }
 
-// readOutputs returns those that the server shows as mined and unspent.
+// readOutputs returns those that the server shows as mined and unspent, and those that it will not show.
 func (s *session) readOutputs(outpoints []wire.OutPoint, hints [][]byte, tip int32) (map[wire.OutPoint]chain.Output, error) {
 	var unhinted []wire.OutPoint
 	open := outputSet{}
@@ -162,7 +165,11 @@ func (s *session) readOutputs(outpoints []wire.OutPoint, hints [][]byte, tip int
 			add(at, wire.NewTxOut(unspent[i].Value, o.Out.PkScript), unspent[i].Height)
 		}
 	}
-	return found, s.readUnlisted(unlisted, add)
+	unknown, err := s.readUnlisted(unlisted, add)
+	for _, at := range unknown {
+		found[at] = chain.Output{Unknown: true}
+	}
+	return found, err
 }
 
 // resolveFew is resolve, but leaves out all that are not in the cache if they are too many.
@@ -174,31 +181,41 @@ func (s *session) resolveFew(outpoints []wire.OutPoint) (outputSet, error) {
 	return s.resolve(outpoints, anyOutput)
 }
 
-// readUnlisted shows unspent the outputs that no mined transaction in their scripts' histories spends.
-func (s *session) readUnlisted(outpoints []wire.OutPoint, unspent func(wire.OutPoint, *wire.TxOut, int32)) error {
+// readUnlisted shows unspent the outputs that no mined transaction in their scripts' histories spends. It returns those whose
+// histories the server refuses, or gives without a transaction that it has.
+func (s *session) readUnlisted(outpoints []wire.OutPoint, unspent func(wire.OutPoint, *wire.TxOut, int32)) (unknown []wire.OutPoint, err error) {
 	outputs, err := s.resolveFew(outpoints)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	histories, err := s.readLists("get_history", outputs.scripts())
 	if err != nil {
-		return err
+		return nil, err
 	}
 	for at, o := range outputs {
 		entries := *histories[hashScript(o.Out.PkScript)]
-		parent := slices.IndexFunc(entries, func(e entry) bool { return e.ID.hash == at.Hash && e.Height > 0 })
-		if parent < 0 {
-			continue
-		}
-		spent, err := s.spentInChain(at, entries[parent].Height, entries)
-		if err != nil {
-			return err
-		}
-		if !spent {
-			unspent(at, o.Out, entries[parent].Height)
+		switch parent := slices.IndexFunc(entries, func(e entry) bool { return e.ID.hash == at.Hash }); {
+		case entries == nil:
+			unknown = append(unknown, at)
+		case parent < 0:
+			txs, err := s.download(nil, at.Hash)
+			if err != nil {
+				return nil, err
+			}
+			if txs[at.Hash] != nil {
+				unknown = append(unknown, at)
+			}
+		case entries[parent].Height > 0:
+			spent, err := s.spentInChain(at, entries[parent].Height, entries)
+			if err != nil {
+				return nil, err
+			}
+			if !spent {
+				unspent(at, o.Out, entries[parent].Height)
+			}
 		}
 	}
-	return nil
+	return unknown, nil
 }
 
 // spentInChain downloads nothing unless the script has been used again. In doubt it says yes.

@@ -36,7 +36,7 @@ func throttles(refusal error) bool {
 // Costs are in ElectrumX's units, of which a client may use 1,000 freely and is banned at 10,000. It forgives one a second.
 const (
 	bytesPerUnit, refusalCost = 5000, 100
-	// A peer may cost us wholeAllowance at once, and after that a unit in each unitTime.
+	// Peers may cost us wholeAllowance at once, and after that a unit in each unitTime. So may refused broadcasts.
 	wholeAllowance, unitTime = 3000, 2 * time.Second
 	// overdraft is how far a look-up may pass that before the connection is closed, which alone cancels its open requests.
 	overdraft = 500
@@ -44,7 +44,7 @@ const (
 
 var errOverdrawn = errors.New("a peer's look-ups have cost too much")
 
-// allowance bounds what the look-ups that peers cause may cost us at one server. It is safe for concurrent use, and nil is boundless.
+// allowance bounds what one kind of request may cost us at one server. It is safe for concurrent use, and nil is boundless.
 type allowance struct {
 	mu sync.Mutex
 	// whole is when all of it will have been earned back.
@@ -69,6 +69,10 @@ func (a *allowance) charge(m message) {
 	if m.refusal != nil {
 		units += refusalCost
 	}
+	a.spend(units)
+}
+
+func (a *allowance) spend(units int) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	a.whole = time.Now().Add(max(0, time.Until(a.whole)) + time.Duration(units)*unitTime)
@@ -78,8 +82,17 @@ func (a *allowance) charge(m message) {
 type allowanceFile struct {
 	path    string
 	servers []*server
-	// saved has the Unix time at which each server's is whole again, unless it is so already.
+	// saved has the Unix time at which each is whole again, unless it is so already.
 	saved map[string]int64
+}
+
+func (f *allowanceFile) allowances() map[string]*allowance {
+	byName := map[string]*allowance{}
+	for _, one := range f.servers {
+		byName[one.Addr], byName[one.Addr+" broadcasts"] = &one.allowance, &one.broadcasts
+		byName[one.Addr+" guesses"] = &one.guesses
+	}
+	return byName
 }
 
 // load believes no debt beyond the greatest, which is all that a clock that was wrong can then cost.
@@ -87,20 +100,20 @@ func (f *allowanceFile) load() {
 	if data, err := os.ReadFile(f.path); err != nil || json.Unmarshal(data, &f.saved) != nil {
 		return
 	}
-	for _, one := range f.servers {
-		owed := time.Until(time.Unix(f.saved[one.Addr], 0))
-		one.allowance.whole = time.Now().Add(min(max(0, owed), (wholeAllowance+overdraft)*unitTime))
+	for name, a := range f.allowances() {
+		owed := time.Until(time.Unix(f.saved[name], 0))
+		a.whole = time.Now().Add(min(max(0, owed), (wholeAllowance+overdraft)*unitTime))
 	}
 }
 
 func (f *allowanceFile) save() error {
 	owing := map[string]int64{}
-	for _, one := range f.servers {
-		one.allowance.mu.Lock()
-		if whole := one.allowance.whole; time.Until(whole) > 0 {
-			owing[one.Addr] = whole.Unix()
+	for name, a := range f.allowances() {
+		a.mu.Lock()
+		if time.Until(a.whole) > 0 {
+			owing[name] = a.whole.Unix()
 		}
-		one.allowance.mu.Unlock()
+		a.mu.Unlock()
 	}
 	if maps.Equal(owing, f.saved) {
 		return nil

@@ -10,10 +10,10 @@ import (
 	"github.com/btcsuite/btcd/wire/v2"
 	"github.com/stretchr/testify/require"
 
+	"harborlane.example/spliced/internal/base/ln"
 	"harborlane.example/spliced/internal/chain/chaintest"
 	"harborlane.example/spliced/internal/chain/consensus"
 	"harborlane.example/spliced/internal/lab/simchain"
-	"harborlane.example/spliced/internal/ln"
 )
 
 // onMainnet gives the world costly blocks, and two independent servers.

@@ -41,7 +41,10 @@ type blockScan struct {
 // untraceable reports whether an output may have a spend that is in none of the server's lists. The hub's server could say so at no
 // cost, and one that meters us gives blocks more slowly than they come, while it delays all else.
 func (s *session) untraceable(at wire.OutPoint, script scriptHash, marks [][]byte) bool {
-	refused := func(mark []byte) bool { return s.listAside(listID{"get_history", hashScript(mark)}) == nil }
+	// From a server that gives an empty list in place of a long one, a mark's empty history shows nothing.
+	refused := func(mark []byte) bool {
+		return s.understates(script) || s.listAside(listID{"get_history", hashScript(mark)}) == nil
+	}
 	return s.server.Independent && !s.server.meters && s.lacksHistory(script) && slices.ContainsFunc(marks, refused) &&
 		!slices.ContainsFunc(s.unspentIn(script), func(e entry) bool { return e.ID.hash == at.Hash && e.Index == at.Index })
 }

@@ -77,7 +77,7 @@ func TestASpendThatNoListHasIsFoundInItsBlock(t *testing.T) {
 				w.start()
 				f.read(time.Minute)
 				f.requireOnly(cheat)
-				require.Empty(w, w.sight().Blind, w.sight().Reason)
+				require.Empty(w, w.sight().ChainUnsynced, w.sight().Reason)
 				require.EqualValues(w, 201, scanned.Load())
 				w.stop()
 				w.mine(1)

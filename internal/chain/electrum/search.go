@@ -27,10 +27,13 @@ var errSlowForeign = errors.New("it is slow to search for the spends of others' 
 type searcher struct {
 	histories map[scriptHash]history
 	entries   int
-	// unlisted has the scripts whose histories are too long for the server.
-	unlisted map[scriptHash]bool
-	proved   map[chain.Receipt]minedTx
-	bytes    int
+	// retried is the tip at which refused scripts were last asked for again.
+	retried *announcement
+	// partial has the scripts whose histories lack a transaction that the server has, and absent the watched outputs' transactions that it lacks.
+	partial map[scriptHash]bool
+	absent  map[chainhash.Hash]bool
+	proved  map[chain.Receipt]minedTx
+	bytes   int
 	// last has the results of the last pass.
 	last  map[string]*result
 	aside aside
@@ -39,17 +42,20 @@ type searcher struct {
 	// untraced has the outputs that are left to scan for, and scanning is the block that is being read, or nil.
 	untraced map[wire.OutPoint]bool
 	scanning *blockScan
+	rumours  rumours
 }
 
 type history struct {
 	status  status
 	entries []entry
+	// blanked says that it is empty, although it has a status or used to be long.
+	blanked bool
 }
 
 func newSearcher() searcher {
 	return searcher{
-		histories: map[scriptHash]history{}, unlisted: map[scriptHash]bool{}, proved: map[chain.Receipt]minedTx{}, suspects: map[suspect]int{},
-		untraced: map[wire.OutPoint]bool{},
+		histories: map[scriptHash]history{}, proved: map[chain.Receipt]minedTx{}, suspects: map[suspect]int{},
+		untraced: map[wire.OutPoint]bool{}, rumours: rumours{map[spendRumour]chain.Cursor{}, map[spendRumour]bool{}},
 	}
 }
 
@@ -74,7 +80,10 @@ func (r *result) serves(q *chain.Query) bool {
 }
 
 func (s *session) search(queries []chain.Query, upTo int32) (results map[string]*result, err error) {
-	results = map[string]*result{}
+	if err := s.retryRefused(); err != nil {
+		return nil, err
+	}
+	results, s.partial, s.absent = map[string]*result{}, map[scriptHash]bool{}, map[chainhash.Hash]bool{}
 	for _, q := range queries {
 		s.forgetWindow(&q)
 	}
@@ -200,6 +209,9 @@ func (s *session) listMined(q *chain.Query, f *chain.Filter, outputs outputSet, 
 	if err := s.refresh(slices.Collect(maps.Keys(made))); err != nil {
 		return nil, nil, err
 	}
+	if err := s.checkHistories(q, f, outputs); err != nil {
+		return nil, nil, err
+	}
 	listed := listing{}
 	list := func(entries []entry, length int, apart chainhash.Hash) {
 		for _, e := range entries {
@@ -208,7 +220,7 @@ func (s *session) listMined(q *chain.Query, f *chain.Filter, outputs outputSet, 
 			}
 		}
 	}
-	spends, needed := s.addSifted(s.findSpenders(q, f, outputs), f, outputs), map[scriptHash]bool{}
+	spends, needed := s.addSifted(s.addRumoured(s.findSpenders(q, f, outputs), f, outputs, upTo), f, outputs), map[scriptHash]bool{}
 	for at, o := range outputs {
 		if spend, found := spends[at]; found {
 			list([]entry{spend}, 1, at.Hash)
@@ -219,7 +231,7 @@ func (s *session) listMined(q *chain.Query, f *chain.Filter, outputs outputSet, 
 	for script := range f.Scripts {
 		hash := hashScript([]byte(script))
 		if needed[hash] = true; s.lacksHistory(hash) && txscript.IsPayToWitnessPubKeyHash([]byte(script)) {
-			list(s.unspentIn(hash), shortHistory+1, chainhash.Hash{})
+			list(s.deposits(hash), shortHistory+1, chainhash.Hash{})
 		}
 	}
 	list(s.ownSpends(outputs), 1, chainhash.Hash{})

@@ -12,10 +12,11 @@ import (
 	"time"
 
 	"github.com/btcsuite/btcd/chainhash/v2"
+	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/singleflight"
 
+	"harborlane.example/spliced/internal/base/ln"
 	"harborlane.example/spliced/internal/chain"
-	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/sys/bell"
 )
 
@@ -35,8 +36,8 @@ type server struct {
 	redial bell.Bell
 	turns  patience
 	txs    txCache
-	// allowance is the peers'.
-	allowance allowance
+	// allowance is for the peers' look-ups, broadcasts for the transactions that it refuses, and guesses for those that it lacks.
+	allowance, broadcasts, guesses allowance
 	// wary says that its histories have overwhelmed a session, so later ones ask for one at a time, and overlong has those that then did.
 	wary     bool
 	overlong map[scriptHash]bool
@@ -56,6 +57,7 @@ type server struct {
 	session *session
 	failure error
 	excuse  excuse
+	sent    verdictLog
 	// findings are those of the session's last pass, or nil.
 	findings *findings
 	// greeting is its quote while it has no findings: the first of this session, or the last of the one before.
@@ -77,6 +79,8 @@ type findings struct {
 	byReader  map[string]*result
 	// waiting has the unconfirmed transactions of the watched scripts.
 	waiting map[scriptHash][]chainhash.Hash
+	// absent is the searcher's.
+	absent map[chainhash.Hash]bool
 }
 
 // session is one connection to a server, with the state that lasts only as long.
@@ -143,9 +147,14 @@ func (c *Client) runSession(ctx context.Context, to *server) (subscribed bool, e
 	if err := s.greet(); err != nil {
 		return false, s.fail(err)
 	}
-	running.Go(func() { s.end(s.broadcast()) })
+	metered := to.meters
+	running.Go(func() { s.end(s.broadcast(metered)) })
 	running.Go(func() { s.end(s.probe()) })
-	return true, s.fail(s.watch())
+	// The histories need no headers, so the two are downloaded side by side.
+	var histories errgroup.Group
+	histories.Go(s.refreshWatched)
+	running.Go(func() { _ = histories.Wait() }) // watch reports the error.
+	return true, s.fail(s.watch(histories.Wait))
 }
 
 // lose holds nothing against a server whose connection is from before a suspension.
@@ -223,7 +232,8 @@ func (s *session) announced() *announcement {
 }
 
 // watch makes a pass whenever the server or a reader has news. A pass that has nothing new to ask sends nothing.
-func (s *session) watch() error {
+// The searcher is not its own until awaitHistories has returned.
+func (s *session) watch(awaitHistories func() error) error {
 	var last findings
 	var followed *announcement
 	var best chain.Cursor
@@ -242,12 +252,15 @@ func (s *session) watch() error {
 			followed, priced = tip, time.Now()
 		}
 		if err == nil {
+			err = awaitHistories()
+		}
+		if err == nil {
 			last.byReader, err = s.search(s.client.queries(), last.upTo.Height)
 		}
 		if err != nil {
 			return err
 		}
-		last.announced, last.waiting = tip, s.listWaiting()
+		last.announced, last.waiting, last.absent = tip, s.listWaiting(), s.absent
 		s.client.take(s, last)
 		if err := s.sift(); err != nil {
 			return err
@@ -279,6 +292,7 @@ func (c *Client) take(from *session, f findings) {
 			c.redialUnexcused(one)
 		}
 		one.findings, one.failure, one.excuse = &f, nil, excuse{}
+		c.release(one)
 	})
 }
 

@@ -51,7 +51,7 @@ func TestASpendFromAScriptWithNoHistoryIsFoundByItsMarks(t *testing.T) {
 			for range 2 {
 				f.read(time.Minute)
 				f.requireOnly(cheat)
-				require.Empty(w, w.sight().Blind, w.sight().Reason)
+				require.Empty(w, w.sight().ChainUnsynced, w.sight().Reason)
 				w.client.Close()
 				w.start()
 			}

@@ -24,22 +24,41 @@ func (c *Client) HeightSince(ctx context.Context, t time.Time) int32 {
 // FirstUse returns the lowest height at which an independent server lists a transaction of the scripts, or zero.
 // With an error, it has that of the servers which have answered.
 func (c *Client) FirstUse(ctx context.Context, scripts [][]byte) (int32, error) {
+	return c.earliest(ctx, func(s *session, _ int32) (int32, error) { return s.readFirstUse(scripts) })
+}
+
+// QuickFirstUse is FirstUse by the first independent server that answers, and those that follow it closely.
+func (c *Client) QuickFirstUse(ctx context.Context, scripts [][]byte) (first int32, err error) {
+	answers, err := gather(ctx, c, chain.FinalDepth-1, func(s *session, _ int32) (int32, error) {
+		if !s.independent() {
+			return 0, nil
+		}
+		return s.readFirstUse(scripts)
+	})
+	for _, a := range answers {
+		first = lowerHeight(first, a.value)
+	}
+	return first, err
+}
+
+func (s *session) readFirstUse(scripts [][]byte) (first int32, err error) {
 	hashes := make([]scriptHash, len(scripts))
 	for i, script := range scripts {
 		hashes[i] = hashScript(script)
 	}
-	return c.earliest(ctx, func(s *session, _ int32) (first int32, err error) {
-		histories, err := s.readLists("get_history", hashes)
-		if err != nil {
-			return 0, err
+	histories, err := s.readLists("get_history", hashes)
+	if err != nil {
+		return 0, err
+	}
+	for _, entries := range histories {
+		if *entries == nil { // It is too long to give, and may begin in any block.
+			return 1, nil
 		}
-		for _, entries := range histories {
-			for _, e := range *entries {
-				first = lowerHeight(first, e.Height)
-			}
+		for _, e := range *entries {
+			first = lowerHeight(first, e.Height)
 		}
-		return first, nil
-	})
+	}
+	return first, nil
 }
 
 // lowerHeight ignores a number that is no height.

@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"bytes"
+
 	"harborlane.example/spliced/internal/lab/simchain"
 )
 

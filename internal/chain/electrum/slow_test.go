@@ -57,6 +57,32 @@ func TestANewReaderIsNotCurrentOnTheHubsWord(t *testing.T) {
 	})
 }
 
+// narrow is a link that carries 64 kbit/s from the server.
+type narrow struct{ net.Conn }
+
+func (c narrow) Read(into []byte) (int, error) {
+	const bytesPerSecond = 8000
+	n, err := c.Conn.Read(into[:min(len(into), bytesPerSecond)])
+	time.Sleep(time.Duration(n) * time.Second / bytesPerSecond)
+	return n, err
+}
+
+func TestHeadersThatTakeLongerThanSlowestAreStillRead(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.start()
+		w.client.Close()
+		w.mine(headersAtOnce)
+		w.cfg.Offline = &chain.Offline{}
+		w.cfg.Dial = func(ctx context.Context, addr string) (net.Conn, error) {
+			link, err := w.dial(ctx, addr)
+			return narrow{link}, err
+		}
+		w.start()
+		time.Sleep(2 * slowest)
+		require.Equal(w, w.sim.Tip(), w.client.Tip())
+	})
+}
+
 func TestCloseSendsWhatIsStillToBeBroadcast(t *testing.T) {
 	inWorld(t, func(w *world) {
 		at := w.fund(output(0), output(10), output(20))
@@ -112,7 +138,7 @@ func TestABusyOutputOfOthersHidesNoSpendInTheMempool(t *testing.T) {
 		w.start()
 		f.read(time.Second)
 		require.Len(w, await(func(done func([]*wire.MsgTx)) { w.client.Mempool([]wire.OutPoint{funding, busy}, done) }), 1)
-		require.Empty(w, w.sight().Blind)
+		require.Empty(w, w.sight().ChainUnsynced)
 	})
 }
 

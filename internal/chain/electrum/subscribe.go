@@ -3,8 +3,26 @@ package electrum
 import (
 	"cmp"
 	"errors"
+	"maps"
 	"slices"
 )
+
+// refreshWatched is refresh for the readers' own scripts, all in one batch. It leaves out those that would take a look-up.
+func (s *session) refreshWatched() error {
+	scripts := map[scriptHash]bool{}
+	for _, q := range s.client.queries() {
+		for script := range q.Filter.Scripts {
+			scripts[hashScript([]byte(script))] = true
+		}
+		for at := range q.Filter.Outputs {
+			if known := s.client.cache.output(at); known.Out != nil {
+				scripts[hashScript(known.Out.PkScript)] = true
+			}
+		}
+	}
+	s.retried = s.announced() // A script that is refused now need not be asked for again at this tip.
+	return s.refresh(slices.Collect(maps.Keys(scripts)))
+}
 
 // refresh reads the histories whose status has changed.
 func (s *session) refresh(scripts []scriptHash) error {
@@ -13,8 +31,12 @@ func (s *session) refresh(scripts []scriptHash) error {
 		return err
 	}
 	changed := slices.DeleteFunc(scripts, func(script scriptHash) bool {
-		return s.lacksHistory(script) || s.histories[script].status == statuses[script]
+		return s.refuses(script) || s.histories[script].status == statuses[script]
 	})
+	return s.readChanged(changed, statuses)
+}
+
+func (s *session) readChanged(changed []scriptHash, statuses map[scriptHash]status) error {
 	atOnce := max(1, len(changed))
 	if s.server.wary {
 		atOnce = 1
@@ -35,30 +57,23 @@ func (s *session) refresh(scripts []scriptHash) error {
 }
 
 func (s *session) readHistories(scripts []scriptHash, statuses map[scriptHash]status) error {
-	lists, err := s.readLists("get_history", scripts)
+	lists, refusals, err := s.askLists("get_history", scripts)
 	if err != nil {
 		return err
 	}
 	for script, entries := range lists {
-		if *entries == nil {
-			s.giveUp(script)
+		if refusal := refusals[script]; refusal != nil {
+			s.giveUp(script, refusal)
 		}
-		s.entries += len(*entries) - len(s.histories[script].entries)
-		s.histories[script] = history{statuses[script], *entries}
+		old := s.histories[script]
+		s.entries += len(*entries) - len(old.entries)
+		blanked := len(*entries) == 0 && (statuses[script] != status{} || old.blanked || len(old.entries) > shortHistory)
+		s.histories[script] = history{statuses[script], *entries, blanked}
 	}
 	if s.entries > maxEntries {
 		return errOversized
 	}
 	return nil
-}
-
-func (s *session) lacksHistory(script scriptHash) bool {
-	return s.unlisted[script] || s.server.overlong[script]
-}
-
-func (s *session) giveUp(script scriptHash) {
-	s.unlisted[script] = true
-	s.client.log.Warn("Electrum server finds a script's history too long to give", "server", s.server.Addr, "script_hash", script)
 }
 
 // subscribe returns the latest status of each script.
@@ -77,10 +92,8 @@ func (s *session) subscribe(scripts []scriptHash) (map[scriptHash]status, error)
 		return nil, err
 	}
 	for _, r := range requests {
-		if tooLong(r.refusal) {
-			s.giveUp(r.Params[0].(scriptHash))
-		} else if r.refusal != nil {
-			return nil, r.refusal
+		if r.refusal != nil {
+			s.giveUp(r.Params[0].(scriptHash), r.refusal)
 		}
 	}
 	s.noticeMu.Lock()

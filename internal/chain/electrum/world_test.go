@@ -15,7 +15,7 @@ import (
 	"github.com/btcsuite/btcd/wire/v2"
 	"github.com/stretchr/testify/require"
 
-	"harborlane.example/spliced/internal/bolt3"
+	"harborlane.example/spliced/internal/bolt/bolt3"
 	"harborlane.example/spliced/internal/chain"
 	"harborlane.example/spliced/internal/chain/consensus"
 	"harborlane.example/spliced/internal/lab/simchain"
@@ -124,6 +124,8 @@ type follower struct {
 	blocks  chan *chain.Block
 	txs     map[int32][]*chain.Tx
 	replays int
+	// answers counts the Queries that have been answered.
+	answers int
 }
 
 // watchFunding mines output(0), and follows the chain from there for its spend.
@@ -145,11 +147,9 @@ func (f *follower) read(within time.Duration) {
 		}
 		select {
 		case b := <-f.blocks:
-			f.asked, f.query.After, f.txs[b.Height] = nil, b.Cursor, b.Txs
-			f.query.Read.MoveTo(b)
-			if b.Replay {
-				f.replays++
-			}
+			f.asked = nil
+			f.answers++
+			f.take(b)
 		case <-end:
 			synctest.Wait()
 			if len(f.blocks) == 0 {
@@ -157,6 +157,18 @@ func (f *follower) read(within time.Duration) {
 			}
 			end = time.After(0)
 		}
+	}
+}
+
+// take reads a block, and the empty ones that come with it.
+func (f *follower) take(b *chain.Block) {
+	f.query.After, f.txs[b.Height] = b.Cursor, b.Txs
+	f.query.Read.MoveTo(b)
+	if b.Replay {
+		f.replays++
+	}
+	if b.NextEmpty != nil {
+		f.take(b.NextEmpty())
 	}
 }
 

@@ -2,7 +2,7 @@
 //
 // No disk can show that it is old, so a machine records how far its log has got in a mark outside the directory. A mark
 // that is ahead of the log, or is that of a copy which went on from this one and served, proves the directory stale. A missing mark is
-// only a sign of a restore. A mark that matches proves nothing, since a snapshot of the whole host has one. If another copy's mark
+// only a sign of a restore. A mark that matches proves nothing, since a snapshot of the whole host has one: see remote.go. If another copy's mark
 // fits both a move and a restore, the start is refused until the operator says which it is.
 //
 // The mark is always written after what it speaks of is durable, so no crash can make a sound directory look stale.
@@ -57,8 +57,10 @@ type Config struct {
 	Alone bool
 	// Unattended says that there is no operator to ask, so that a directory is stale where it would be undecided.
 	Unattended bool
-	Random     func() uint64
-	Log        *slog.Logger
+	// Remote is nil on a machine that keeps no copy of its mark on another host.
+	Remote *Remote
+	Random func() uint64
+	Log    *slog.Logger
 }
 
 // Mark is one machine's.
@@ -77,7 +79,8 @@ type Mark struct {
 	saving sync.Mutex
 	served served
 	// past is the history's.
-	past []point
+	past  []point
+	start start
 
 	mu      sync.Mutex
 	log     *slog.Logger
@@ -130,6 +133,7 @@ func Open(cfg Config, dir *store.Directory, end wal.Position) (*Mark, error) {
 	if mayPass(unopened) {
 		m.late = &lateMark{files: cfg.Files, path: cfg.Path, judged: judged, history: h}
 	}
+	m.start = start{h, m.served, point{h.Lineage, end}}
 	m.Found, m.Remembered, m.Displaces = h.Findings, m.last.cluster, m.last.superseded != point{} || m.last.interlude.word == disputed
 	return m, nil
 }
@@ -174,14 +178,14 @@ func (m *Mark) open(cfg Config) (err error) {
 	return nil
 }
 
-// weigh returns what the mark shows. Where a cluster has run, it makes no difference to a single machine whether that served.
-func (m *Mark) weigh(h *history, here point, wasCluster bool) verdict {
-	if m.served.succeeds(m.written) {
-		return h.judge(here.End, m.last.standing, missing)
+// weigh returns what a mark shows. Where a cluster has run, it makes no difference to a single machine whether that served.
+func weigh(h *history, s served, here point, mark *record, written time.Time, alone bool) verdict {
+	if s.succeeds(written) {
+		return h.judge(here.End, mark.standing, missing)
 	}
-	found := h.judge(here.End, m.last.standing, m.last.forebears.judge(*m.served.Origin))
-	if i := m.last.interlude; found >= undecided && i.open && !wasCluster {
-		return i.judge(h, here, *m.served.Origin, &m.last)
+	found := h.judge(here.End, mark.standing, mark.forebears.judge(*s.Origin))
+	if i := mark.interlude; found >= undecided && i.open && (!alone || mark.cluster.Machines <= 1) {
+		return i.judge(h, here, *s.Origin, mark)
 	}
 	return found
 }
@@ -189,9 +193,10 @@ func (m *Mark) weigh(h *history, here point, wasCluster bool) verdict {
 func (m *Mark) reconcile(cfg Config, h *history, end wal.Position, declaredCurrent bool) error {
 	dir, here := m.dir, point{h.Lineage, end}
 	m.served.Origin = cmp.Or(m.served.Origin, &here)
+	m.preferRemote(cfg, h, here)
 	wasCluster := cfg.Alone && m.last.cluster.Machines > 1
 	excused := cfg.KnownEmpty && (end == wal.Position{} || cfg.Unused)
-	found := m.weigh(h, here, wasCluster)
+	found := weigh(h, m.served, here, &m.last, m.written, cfg.Alone)
 	switch {
 	case found != undecided:
 	case declaredCurrent && !cfg.KnownStale:
@@ -215,8 +220,8 @@ func (m *Mark) reconcile(cfg Config, h *history, end wal.Position, declaredCurre
 		h.Missing = cfg.Random() | 1
 		m.log.Warn("this host has no freshness mark for the data directory, so that has been moved or restored", "mark", cfg.Path)
 	}
-	// A run that leaves no mark could otherwise carry an old copy of the lineage past the mark of the true one.
-	unwitnessed := h.Marked && m.file == nil
+	// A run that leaves no mark, or has not seen one, could otherwise carry an old copy of the lineage past the mark of the true one.
+	unwitnessed := h.Marked && m.file == nil || cfg.Remote != nil && !cfg.Remote.Heard
 	copied, wroteMark := h.Imprint != dir.Imprint(), m.last.Lineage == h.Lineage
 	// A cluster's copy that matches the mark keeps its lineage, so that positions and not dates judge the backups from before it.
 	branches := found != unremarkable || h.Lineage == 0 || unwitnessed || cfg.Lazy && copied

@@ -104,6 +104,22 @@ func TestAMessageGoesRoundALinkThatOnlyTrickles(t *testing.T) {
 	m.arrives(t, "behind three minutes of others")
 }
 
+func TestOnlyALinkThatAMajorityNeedsCountsAsABacklog(t *testing.T) {
+	m := new(Mesh)
+	m.listed.Store(3)
+	near, far := m.link(1), m.link(2)
+	near.up, far.up, far.writing = true, true, time.Now().Add(-time.Hour)
+	require.Zero(t, m.Backlog())
+	near.queued.of[Ordinary].batches = []batch{{since: time.Now().Add(-time.Minute)}}
+	require.InDelta(t, time.Minute, m.Backlog(), float64(10*time.Minute))
+	require.GreaterOrEqual(t, m.Backlog(), time.Minute)
+
+	near.onward, near.promptly = []int{2}, []int{2}
+	require.Equal(t, lateWay, near.wayTo(2), "no detour goes through a queue of our own")
+	near.up = false
+	require.GreaterOrEqual(t, m.Backlog(), time.Hour)
+}
+
 func TestADetourWhoseSecondLinkTricklesIsLeftForASoundOne(t *testing.T) {
 	t.Parallel()
 	var cut atomic.Bool

@@ -7,7 +7,7 @@ import (
 	"io"
 	"net"
 
-	"harborlane.example/spliced/internal/format"
+	"harborlane.example/spliced/internal/base/format"
 )
 
 // One rule makes rolling upgrades safe: a machine takes no message from another whose format is ahead of its own.

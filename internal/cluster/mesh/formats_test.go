@@ -6,7 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"harborlane.example/spliced/internal/format"
+	"harborlane.example/spliced/internal/base/format"
 )
 
 func formats(oldest, current, newest format.Number, agreed bool) Formats {

@@ -2,6 +2,7 @@ package mesh
 
 import (
 	"context"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -26,7 +27,7 @@ func newWriter(t *testing.T, links int) *writer {
 		go func() {
 			for turn := time.NewTimer(0); l.awaitWrite(ctx, turn) == nil; {
 				w.writes.Add(1)
-				w.bytes.Add(int64(len(l.take(nil))))
+				w.bytes.Add(int64(len(slices.Concat(l.take(nil)...))))
 			}
 		}()
 	}

@@ -72,13 +72,16 @@ type hello struct {
 	Formats            Formats
 	// Address is the addressTag of the one that the sender has for itself.
 	Address uint64
+	// Ticket is the sender's for the receiver, and Proof the last that it has had from the receiver.
+	Ticket, Proof uint64
 	// This is more than a jumbo frame, so that a path which drops large packets never counts as a link.
-	_ [9_991]byte
+	_ [9_975]byte
 }
 
 // greet returns the Formats that it has told the other machine.
 func (m *Mesh) greet(conn *tls.Conn, to int, p Purpose) (Formats, error) {
 	h := hello{From: uint16(m.Self), To: uint16(to), Machines: uint16(len(m.Machines)), Purpose: p, Formats: *m.formats.Load(), Address: m.address.Load()}
+	h.Ticket, h.Proof = m.link(to).ticket, m.link(to).proof.Load()
 	return h.Formats, explain(binary.Write(conn, binary.BigEndian, h))
 }
 

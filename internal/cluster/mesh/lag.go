@@ -28,7 +28,7 @@ func (l *link) probe() (late bool) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	g, now := &l.lag, time.Now()
-	l.queued = route{kind: alive}.appendFrame(l.queued, nil)
+	l.queued.add(Ordinary, route{kind: alive}, nil)
 	l.ready.Ring()
 	if g.sent++; g.since.IsZero() {
 		g.awaited, g.since = g.sent, now

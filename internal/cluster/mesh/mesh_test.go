@@ -8,14 +8,14 @@ import (
 	"encoding/binary"
 	"log/slog"
 	"net"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
-	"harborlane.example/spliced/internal/format"
-	"harborlane.example/spliced/internal/lab/openbugs"
+	"harborlane.example/spliced/internal/base/format"
 )
 
 type machine struct {
@@ -94,7 +94,7 @@ func hearsACopy(t *testing.T, m *Mesh) bool {
 	return err == nil
 }
 
-func TestACopyAtAnotherAddressIsHeardOnlyWhileItsOriginalIsNot(t *testing.T) {
+func TestAnEarlierReleaseAtAnotherAddressIsHeardOnlyWhileItsOriginalIsNot(t *testing.T) {
 	m := pair(t)
 	heard := func() bool { return hearsACopy(t, m[0].Mesh) }
 	require.False(t, heard())
@@ -102,14 +102,34 @@ func TestACopyAtAnotherAddressIsHeardOnlyWhileItsOriginalIsNot(t *testing.T) {
 	require.Eventually(t, heard, time.Minute, 10*time.Millisecond, "the machine may have moved")
 }
 
-func TestOpenBugATrialCopyIsHeardWhileItsOriginalIsDown(t *testing.T) {
+func TestATrialCopyIsRefusedUntilItsAddressIsListed(t *testing.T) {
 	m := pair(t)
 	m[1].Close()
-	heard := false
-	for began := time.Now(); !heard && time.Since(began) < time.Minute; time.Sleep(10 * time.Millisecond) {
-		heard = hearsACopy(t, m[0].Mesh)
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	cfg, refusals := m[1].Config, make(chan struct{}, 1000)
+	cfg.Listener, cfg.Machines = listener, []string{cfg.Machines[0], listener.Addr().String()}
+	cfg.Dial = func(ctx context.Context, addr string) (net.Conn, error) {
+		refusals <- struct{}{} // It dials again only when the last connection has ended.
+		return new(net.Dialer).DialContext(ctx, "tcp", addr)
 	}
-	openbugs.Expect(t, "suspects-22", !heard, "a trial copy of a machine never speaks for it")
+	trial, err := Start(cfg)
+	require.NoError(t, err)
+	defer trial.Close()
+	require.Eventually(t, func() bool { return len(refusals) > 5 || trial.Connected(0) }, time.Minute, time.Millisecond)
+	require.False(t, trial.Connected(0))
+
+	m[0].Relist(cfg.Machines)
+	require.Eventually(t, func() bool { return trial.Connected(0) && m[0].Connected(1) }, time.Minute, time.Millisecond)
+}
+
+func TestMachinesBehindProxiesAreHeard(t *testing.T) {
+	m := pairWith(t, func(cfg *Config) {
+		cfg.Machines = slices.Clone(cfg.Machines)
+		cfg.Machines[cfg.Self] = "private:1"
+	})
+	m[1].Send(0, [][]byte{{7}})
+	require.Equal(t, []byte{7, 1}, <-m[0].received)
 }
 
 func TestOnlyTheRightMachineIsHeard(t *testing.T) {
@@ -152,12 +172,12 @@ func TestSilentLinkIsDialledAgain(t *testing.T) {
 }
 
 func TestQueueIsBounded(t *testing.T) {
-	l := &link{up: true}
+	l := &link{mesh: new(Mesh), up: true}
 	message := [][]byte{make([]byte, maxQueued/2)}
 	for range 4 {
 		l.queue(route{}, message, l.ready)
 	}
-	require.Less(t, len(l.queued), maxQueued+100)
+	require.Less(t, l.queued.of[Ordinary].bytes, maxQueued+100)
 }
 
 func FuzzMessage(f *testing.F) {

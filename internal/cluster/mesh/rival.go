@@ -3,14 +3,34 @@ package mesh
 import (
 	"context"
 	"errors"
+	"fmt"
 	"hash/fnv"
 	"time"
 )
 
 // A trial copy of a cluster has its secret, and still has the addresses of machines that were added. But it has another address for
-// itself than they have for its original. That alone is no reason to refuse a machine, which may have moved, or be behind a proxy.
+// itself than they have for its original. So does a machine behind a proxy. The two are told apart by a ticket, which each machine sends
+// only to the address that it lists, and which only the process that answers there can show.
 
-var errRival = errors.New("that machine is already linked from the address that it is listed at, so this may be a copy of it")
+var (
+	errRival     = errors.New("that machine is already linked from the address that it is listed at, so this may be a copy of it")
+	errElsewhere = errors.New("it does not answer at the address that this machine lists for it, so it may be a copy; " +
+		"if it has moved, put its new address in this machine's settings")
+)
+
+// admit decides whether a connection speaks for the link's machine.
+func (l *link) admit(h hello) error {
+	l.proof.Store(h.Ticket)
+	switch listed := addressTag(l.addr.Load()); {
+	case listed == 0 || h.Address == listed || h.Proof == l.ticket:
+		return nil
+	case h.Ticket != 0:
+		return fmt.Errorf("machine %d: %w", l.machine, errElsewhere)
+	case l.hasRival(h.Address): // Releases up to 0.5.0 have no tickets.
+		return errRival
+	}
+	return nil
+}
 
 // addressTag is zero for no address, as it is in the hello of 0.4.0.
 func addressTag(addr *string) uint64 {

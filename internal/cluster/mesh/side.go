@@ -26,6 +26,7 @@ const (
 	Backup
 	Forwards
 	OldForwards
+	OnionMessages
 )
 
 // Side returns the mesh's Side for a purpose.

@@ -6,7 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"harborlane.example/spliced/internal/groups/group/grouptest"
+	"harborlane.example/spliced/internal/contract/group/grouptest"
 )
 
 func TestATimerSetForADateGivesWayAfterASleep(t *testing.T) {

@@ -8,8 +8,8 @@ import (
 	"io/fs"
 	"slices"
 
+	"harborlane.example/spliced/internal/base/codec"
 	"harborlane.example/spliced/internal/cluster/replica/core"
-	"harborlane.example/spliced/internal/codec"
 )
 
 // catalogFile lets a machine start all its groups while the control group has no leader.

@@ -7,8 +7,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"harborlane.example/spliced/internal/codec"
-	"harborlane.example/spliced/internal/groups/group/grouptest"
+	"harborlane.example/spliced/internal/base/codec"
+	"harborlane.example/spliced/internal/contract/group/grouptest"
 	"harborlane.example/spliced/internal/lab/openbugs"
 	"harborlane.example/spliced/internal/sys/bell"
 )

@@ -12,12 +12,13 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"harborlane.example/spliced/internal/base/format"
 	"harborlane.example/spliced/internal/cluster/freshness"
 	"harborlane.example/spliced/internal/cluster/mesh"
 	"harborlane.example/spliced/internal/cluster/replica/core"
 	"harborlane.example/spliced/internal/cluster/store"
 	"harborlane.example/spliced/internal/cluster/wal"
-	"harborlane.example/spliced/internal/format"
+	"harborlane.example/spliced/internal/sys/socket"
 )
 
 // Config describes one machine.
@@ -48,10 +49,14 @@ type Config struct {
 	// StateFS, which holds it, defaults to the operating system's.
 	StateDir string
 	StateFS  vfs.FS
+	// MarkKeeper, if set, keeps a copy of the mark on another host. The Host closes it.
+	MarkKeeper MarkKeeper
 	// FromSeed says that the node was made again from its seed, and so knows that it has lost its records.
 	FromSeed bool
 	// Unattended says that no operator could answer a start that is refused with [freshness.ErrUndecided].
 	Unattended bool
+	// ContainPanics is as for a Core. Tests leave it out, so that no panic goes unnoticed.
+	ContainPanics bool
 	// Listener, which the Host closes, defaults to listening on this machine's address.
 	Listener net.Listener
 	// Dial defaults to TCP.
@@ -60,9 +65,16 @@ type Config struct {
 	// is one for each core in a cluster. On one machine it is two for every three, up to 16: sockets,
 	// the log and the collector need the third.
 	Workers int
-	// SegmentBytes is how much log is written between checkpoints, which bounds the time to restart.
+	// NoReceipts makes a single machine's flush one sync and not three, which saves the lab's peers 4% of their CPU. It is
+	// off because such a log cannot tell later damage to its last records from a torn write. Set it only where the
+	// directory is never opened again. See journal/cheaper-peers.md.
+	NoReceipts bool
+	// SegmentBytes is how much log is written between checkpoints, which bounds the memory that waits for them.
 	// The default is 256 MiB in a cluster, and 16 MiB on one machine.
 	SegmentBytes int64
+	// LongSegmentBytes takes its place while the records can be squashed and the disk has room. It bounds the time to restart.
+	// It is 1 GiB in a cluster that has the default SegmentBytes, and otherwise at least SegmentBytes.
+	LongSegmentBytes int64
 	// SegmentLife is about how long a machine that writes less goes between checkpoints. The default is 2 minutes.
 	SegmentLife time.Duration
 	// CacheBytes is the size of the store's cache. The default is 128 MiB in a cluster, and 8 MiB on one machine.
@@ -74,6 +86,12 @@ type Config struct {
 	// ReplaceAfter is how long a machine may be unreachable before its replicas go to others, if there
 	// are any to take them. The default is 10 minutes.
 	ReplaceAfter time.Duration
+	// Ballast has the machine set aside the disk space that it would need to start again. See ballast.go.
+	Ballast bool
+	// ScrubRest is the time between two passes of a cluster machine's scrubber. The default is 10 s.
+	ScrubRest time.Duration
+	// CompareEvery is how often it has one of the groups that it leads compare its replicas. The default is 5 minutes.
+	CompareEvery time.Duration
 	Log          *slog.Logger
 	// Tap may be left out.
 	Tap core.Tap
@@ -120,17 +138,20 @@ func (c *Config) complete() error {
 		c.FS = wal.System
 	}
 	if c.Dial == nil {
-		c.Dial = func(ctx context.Context, addr string) (net.Conn, error) {
-			return new(net.Dialer).DialContext(ctx, "tcp", addr)
-		}
+		c.Dial = socket.DialShallow
 	}
 	threads := int64(runtime.GOMAXPROCS(0))
 	c.Workers = cmp.Or(c.Workers, int(c.bySize(threads, min((2*threads+2)/3, 16))))
-	c.SegmentBytes = cmp.Or(c.SegmentBytes, c.bySize(256<<20, 16<<20))
+	if c.SegmentBytes == 0 {
+		c.SegmentBytes, c.LongSegmentBytes = c.bySize(256<<20, 16<<20), c.bySize(1<<30, 0)
+	}
+	c.LongSegmentBytes = max(c.LongSegmentBytes, c.SegmentBytes)
 	c.SegmentLife = cmp.Or(c.SegmentLife, 2*time.Minute)
 	c.CacheBytes = cmp.Or(c.CacheBytes, c.bySize(128<<20, 8<<20))
 	c.RetainBytes = cmp.Or(c.RetainBytes, 16<<20)
 	c.ReplaceAfter = cmp.Or(c.ReplaceAfter, 10*time.Minute)
+	c.ScrubRest = cmp.Or(c.ScrubRest, 10*time.Second)
+	c.CompareEvery = cmp.Or(c.CompareEvery, 5*time.Minute)
 	c.Log = cmp.Or(c.Log, slog.New(slog.DiscardHandler))
 	return nil
 }

@@ -26,22 +26,35 @@ func (h *Host) until(s bell.Bell, work func() error) {
 func (h *Host) flushLog() {
 	// Replicas log the same bytes, and would otherwise all be busy with a checkpoint at once.
 	third := int64(h.cfg.Self % 3)
-	h.log.Shorten(h.cfg.SegmentBytes * third / 3)
-	began, life := time.Now(), h.cfg.SegmentLife+h.cfg.SegmentLife*time.Duration(third)/10
+	thirds, began, life := 3-third, time.Now(), h.cfg.SegmentLife+h.cfg.SegmentLife*time.Duration(third)/10
 	h.until(h.appended, func() error {
+		h.log.EndAt(h.segmentBytes() * thirds / 3)
 		// What a burst left in memory would otherwise stay there for as long as the machine is quiet.
 		if time.Since(began) >= life {
-			h.log.Shorten(h.cfg.SegmentBytes)
+			h.log.EndAt(0)
 		}
 		segment := h.log.Segment()
 		err := h.fitness.flushes.time(h.log.Flush)
 		if h.log.Segment() != segment {
-			began = time.Now()
+			thirds, began = 3, time.Now()
 			h.rotated.Ring()
 		}
 		return err
 	})
 }
+
+// segmentBytes is how long the segment may grow. A checkpoint writes each busy key once, however often that has changed,
+// so a rarer one costs a payment less. The disk must have room for this segment, the next and a spare.
+func (h *Host) segmentBytes() int64 {
+	space := h.Space()
+	if h.meter.KeptBytes.Load() > h.cfg.SegmentBytes/2 || space.Free < space.Needed+3*h.cfg.LongSegmentBytes {
+		return h.cfg.SegmentBytes
+	}
+	return h.cfg.LongSegmentBytes
+}
+
+// squashBytes is for each Core, of which a cluster's machine has three.
+func (c *Config) squashBytes() int { return int(c.bySize(c.SegmentBytes/4, 0)) }
 
 // Logged counts the bytes of records that this machine has logged since it started.
 func (h *Host) Logged() int64 { return h.log.Logged() }
@@ -58,10 +71,10 @@ func (h *Host) runJobs() {
 	})
 }
 
-// saving says where the log was when a checkpoint began.
+// saving says where the log was when a checkpoint began, and how long that segment was to grow.
 type saving struct {
-	segment uint64
-	logged  int64
+	segment        uint64
+	logged, length int64
 }
 
 // Checkpointing reports whether a checkpoint is under way.
@@ -73,16 +86,16 @@ func (h *Host) urgency() float64 {
 	if s == nil || h.chores.Load() > 1 || h.log.Segment() != s.segment || h.stopped() {
 		return 1
 	}
-	return float64(h.log.Logged()-s.logged) / (0.75 * float64(h.cfg.SegmentBytes))
+	return float64(h.log.Logged()-s.logged) / (0.75 * float64(s.length))
 }
 
 // leastBacklog keeps a log of small segments from stopping for every checkpoint.
 const leastBacklog = 64 << 20
 
-// backlogged reports whether the log has run too far ahead of the checkpoint under way, which is paced to take half as long.
+// backlogged reports whether the log has run too far ahead of the checkpoint under way, which is paced to end well before that.
 func (h *Host) backlogged() bool {
 	s := h.saving.Load()
-	return s != nil && h.log.Logged()-s.logged > max(h.cfg.SegmentBytes*3/2, leastBacklog)
+	return s != nil && h.log.Logged()-s.logged > max(s.length+h.cfg.SegmentBytes/2, leastBacklog)
 }
 
 // Checkpoint moves the applied records into the DB, and then deletes the closed segments. The Host calls it whenever a
@@ -91,7 +104,7 @@ func (h *Host) Checkpoint() error {
 	h.checkpointing.Lock()
 	defer h.checkpointing.Unlock()
 	segment := h.log.Segment()
-	h.saving.Store(&saving{segment, h.log.Logged()})
+	h.saving.Store(&saving{segment, h.log.Logged(), h.segmentBytes()})
 	defer func() {
 		h.saving.Store(nil)
 		for _, w := range h.workers {
@@ -100,7 +113,7 @@ func (h *Host) Checkpoint() error {
 	}()
 	for _, w := range h.workers {
 		saved := bell.New()
-		w.Resume(core.Do(func(c *core.Core) { c.Checkpoint(saved.Ring) }))
+		w.Resume(core.Chore(func(c *core.Core) { c.Checkpoint(saved.Ring) }))
 		select {
 		case <-saved:
 		case <-h.stopping:

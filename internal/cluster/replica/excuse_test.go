@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"harborlane.example/spliced/internal/groups/group"
+	"harborlane.example/spliced/internal/contract/group"
 )
 
 // longerThanAnElection is over twice the longest that a follower waits for a silent leader.

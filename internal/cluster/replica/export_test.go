@@ -2,6 +2,7 @@ package replica
 
 import (
 	"context"
+	"time"
 
 	"harborlane.example/spliced/internal/cluster/freshness"
 )
@@ -40,3 +41,6 @@ func (h *Host) StartedStale() bool { return h.mark.Found.Stale != 0 }
 func (h *Host) ForceReplicas(replicas int) error {
 	return h.amend(func(roster) (roster, error) { return roster{0: {Replicas: replicas, ReplicasRevision: 1}}, nil })
 }
+
+// Repair tries one, though some group may be unable to spare its replica.
+func (h *Host) Repair(patience time.Duration) (done bool, _ error) { return h.repair(patience) }

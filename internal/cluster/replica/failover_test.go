@@ -13,7 +13,7 @@ import (
 
 	"harborlane.example/spliced/internal/cluster/replica"
 	"harborlane.example/spliced/internal/cluster/replica/core"
-	"harborlane.example/spliced/internal/groups/group"
+	"harborlane.example/spliced/internal/contract/group"
 )
 
 func smallLog(cfg *replica.Config) { cfg.SegmentBytes, cfg.RetainBytes = 256<<10, 32<<10 }

@@ -13,7 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"harborlane.example/spliced/internal/cluster/replica"
-	"harborlane.example/spliced/internal/groups/slot"
+	"harborlane.example/spliced/internal/contract/slot"
 )
 
 // leads counts the groups that a machine leads, as another sees it.

@@ -6,8 +6,8 @@ import (
 
 	"harborlane.example/spliced/internal/cluster/replica/balance"
 	"harborlane.example/spliced/internal/cluster/replica/core"
-	"harborlane.example/spliced/internal/groups/group"
-	"harborlane.example/spliced/internal/groups/slot"
+	"harborlane.example/spliced/internal/contract/group"
+	"harborlane.example/spliced/internal/contract/slot"
 )
 
 // Fleet sums up a cluster's machines, for the decision to add a group.

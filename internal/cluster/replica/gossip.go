@@ -9,11 +9,11 @@ import (
 	"sync/atomic"
 	"time"
 
+	"harborlane.example/spliced/internal/base/codec"
+	"harborlane.example/spliced/internal/base/ln"
 	"harborlane.example/spliced/internal/cluster/replica/balance"
 	"harborlane.example/spliced/internal/cluster/replica/core"
-	"harborlane.example/spliced/internal/codec"
-	"harborlane.example/spliced/internal/groups/slot"
-	"harborlane.example/spliced/internal/ln"
+	"harborlane.example/spliced/internal/contract/slot"
 	"harborlane.example/spliced/internal/sys/bell"
 )
 
@@ -139,7 +139,8 @@ func (h *Host) conditions(machines int) []balance.Condition {
 	all := make([]balance.Condition, machines)
 	for machine := range all {
 		health := h.health(machine)
-		all[machine].Verdict, all[machine].Busy, all[machine].Loading = health.Verdict, health.Vitals.Busy, health.Vitals.Loading
+		all[machine].Verdict, all[machine].Loading = health.Verdict, health.Vitals.Loading
+		all[machine].Busy, all[machine].Use = health.Vitals.Busy, health.Vitals.Use
 		if machine == h.cfg.Self {
 			all[machine].Crowd = h.crowd()
 		} else if h.reaches(machine) {
@@ -285,7 +286,7 @@ func (h *Host) report() report {
 		}
 	}
 	mine.Handovers = h.gossip.announcing.wishes(time.Now())
-	mine.Version, mine.Serving = h.Version(h.cfg.Self), h.gossip.serving.Load() && h.reportsServing()
+	mine.Version, mine.Serving = h.Version(h.cfg.Self), h.gossip.serving.Load()
 	mine.Catalog, mine.CatalogSum = h.catalogToReport()
 	if d := h.gossip.door.Load(); d != nil {
 		mine.Map, mine.Bulletin = (*d).Map(), (*d).Bulletin()

@@ -1,6 +1,6 @@
 package replica
 
-import "harborlane.example/spliced/internal/ln"
+import "harborlane.example/spliced/internal/base/ln"
 
 // SetEstimate gives the market's fee rate by this machine's chain servers, or zero, for others that have none.
 func (h *Host) SetEstimate(rate ln.FeeRate) { h.gossip.estimate.Store(int64(rate)) }

@@ -22,8 +22,8 @@ import (
 	"harborlane.example/spliced/internal/cluster/replica/lastword"
 	"harborlane.example/spliced/internal/cluster/store"
 	"harborlane.example/spliced/internal/cluster/wal"
-	"harborlane.example/spliced/internal/groups/group"
-	"harborlane.example/spliced/internal/op"
+	"harborlane.example/spliced/internal/contract/group"
+	"harborlane.example/spliced/internal/contract/op"
 	"harborlane.example/spliced/internal/sys/bell"
 	"harborlane.example/spliced/internal/sys/workers"
 )
@@ -46,6 +46,7 @@ type Host struct {
 	lastWord   *lastword.Word // may be nil
 	mark       *freshness.Mark
 	marker     *markWriter // nil on a single machine
+	remote     remoteMark
 	mesh       *mesh.Mesh
 	workers    []*worker
 	leaders    sync.Map // GroupID to machine
@@ -53,6 +54,9 @@ type Host struct {
 	gossip     gossip
 	catalog    atomic.Pointer[catalog]
 	fitness    fitness
+	slack      slack
+	congested  atomic.Bool
+	digests    mailbox[digestJob]
 	versioning versioning
 	founding   bool
 	// copied is true until a copied directory has joined all its groups. From the start on, only steer uses it.
@@ -63,6 +67,7 @@ type Host struct {
 
 	space        atomic.Pointer[Space]
 	shortOfSpace atomic.Bool
+	ballast      int64 // its bytes, which only the start and measureSpace use
 	pulses       pulses
 	clock        clock
 	arrivals     arrivals
@@ -80,6 +85,8 @@ type Host struct {
 	saving atomic.Pointer[saving]
 	// snapshotting is held while a backup reads the DB.
 	snapshotting sync.Mutex
+	// reading is held by each ReadReplica.
+	reading sync.RWMutex
 
 	running  sync.WaitGroup
 	once     sync.Once
@@ -94,7 +101,7 @@ type Host struct {
 func Open(cfg Config) (*Host, error) {
 	h := &Host{
 		cfg: cfg, appended: bell.New(), rotated: bell.New(), jobs: mailbox[func() error]{ready: bell.New()},
-		stopping: make(chan struct{}), done: make(chan struct{}),
+		digests: mailbox[digestJob]{ready: bell.New()}, stopping: make(chan struct{}), done: make(chan struct{}),
 	}
 	if err := h.open(); err != nil {
 		if h.cfg.Listener != nil {
@@ -115,8 +122,15 @@ func Open(cfg Config) (*Host, error) {
 		h.running.Go(h.steer)
 		h.running.Go(h.keepReporting)
 		h.running.Go(h.watch)
+		h.running.Go(h.standIn)
 		h.running.Go(h.keepPulse)
 		h.running.Go(h.examine)
+		h.running.Go(h.scrub)
+		h.running.Go(h.keepRepairing)
+		h.running.Go(h.keepComparing)
+	}
+	if h.cfg.MarkKeeper != nil {
+		h.running.Go(h.keepRemoteMark)
 	}
 	if !h.dir.Fresh {
 		h.rotated.Ring()
@@ -132,6 +146,10 @@ func (h *Host) open() (err error) {
 	}
 	h.disk = &store.WatchedFS{FS: cmp.Or(cfg.FS, wal.System)}
 	cfg.FS = h.disk
+	if err := cfg.complete(); err != nil {
+		return err
+	}
+	h.releaseBallast()
 	h.dir, err = cfg.claim(false)
 	if err != nil {
 		return err
@@ -160,17 +178,27 @@ func (h *Host) open() (err error) {
 	if err := h.loadCatalog(); err != nil {
 		return fmt.Errorf("data directory %s: %w", cfg.Dir, err)
 	}
-	db, err := store.Open(cfg.FS, h.dir.State, cfg.CacheBytes)
+	open := store.Open
+	if cfg.clustered() {
+		open = store.OpenTolerant
+	}
+	db, err := open(cfg.FS, h.dir.State, cfg.CacheBytes)
 	if err != nil {
 		return err
 	}
 	h.db = db
+	if cfg.clustered() {
+		if err := db.TolerateDamage(); err != nil {
+			return fmt.Errorf("%w: %w", wal.ErrCorrupt, err)
+		}
+	}
 	beat, pool, earlier := time.Now(), workers.NewPool(h.stopping), new(core.Earlier)
 	for i := range cfg.cores() {
 		w := &worker{Host: h, inputs: mailbox[core.Input]{ready: bell.New()}}
 		c := core.Config{
 			Self: cfg.Self, Machines: cfg.machines(), Founder: h.dir.Founder, Copied: h.copied, Joining: h.joining, Beat: beat,
 			RetainBytes: cfg.RetainBytes, DB: db, Outside: w, Log: cfg.Log, Meter: &h.meter, Tap: cfg.Tap, Earlier: earlier,
+			ContainPanics: cfg.ContainPanics, SquashBytes: cfg.squashBytes(), Digest: h.queueDigest,
 		}
 		// The many nodes that can share a single machine fill its workers by themselves.
 		if cfg.clustered() || i == 0 {
@@ -188,8 +216,11 @@ func (h *Host) open() (err error) {
 		}
 		return h.openMark(end, word != nil && word.Short)
 	}
-	if err := h.openLog(judge); err != nil || !cfg.clustered() {
+	if err := h.openLog(judge); err != nil {
 		return err
+	}
+	if !cfg.clustered() {
+		return h.adoptImprint()
 	}
 	if err := h.beginLastWord(word); err != nil {
 		return err
@@ -204,15 +235,22 @@ func (h *Host) open() (err error) {
 	if err := h.loadRoster(); err != nil {
 		return fmt.Errorf("data directory %s: %w", cfg.Dir, err)
 	}
+	if _, err := h.dir.Mend(); err != nil {
+		return fmt.Errorf("data directory %s: %w", cfg.Dir, err)
+	}
 	if cfg.Listener == nil {
 		cfg.Listener, err = net.Listen("tcp", cfg.Machines[cfg.Self])
 		if err != nil {
 			return fmt.Errorf("listening for the other machines: %w", err)
 		}
 	}
+	var listed []string
+	for _, m := range h.Members() {
+		listed = append(listed, m.Mesh)
+	}
 	return h.startMesh(mesh.Config{
-		Self: cfg.Self, Machines: cfg.Machines[:cfg.machines()], Secret: cfg.Secret,
-		Listener: cfg.Listener, Dial: cfg.Dial, Receive: h.receive, Log: cfg.Log,
+		Self: cfg.Self, Machines: cfg.Machines[:cfg.machines()], Listed: listed, Secret: cfg.Secret,
+		Listener: cfg.Listener, Dial: cfg.Dial, Receive: h.receive, Lane: laneOf, Log: cfg.Log,
 	})
 }
 
@@ -291,6 +329,8 @@ func (h *Host) supervise() {
 func (h *Host) closeFiles() (err error) {
 	h.snapshotting.Lock()
 	defer h.snapshotting.Unlock()
+	h.reading.Lock()
+	defer h.reading.Unlock()
 	h.gossip.writing.Lock()
 	defer h.gossip.writing.Unlock()
 	if h.log != nil {
@@ -300,6 +340,9 @@ func (h *Host) closeFiles() (err error) {
 		h.marker.close()
 	} else if h.mark != nil {
 		err = errors.Join(err, h.mark.Close())
+	}
+	if h.cfg.MarkKeeper != nil {
+		h.leaveRemoteMark()
 	}
 	if h.lastWord != nil {
 		err = errors.Join(err, h.lastWord.Close())

@@ -19,8 +19,8 @@ import (
 
 	"harborlane.example/spliced/internal/cluster/replica"
 	"harborlane.example/spliced/internal/cluster/wal"
-	"harborlane.example/spliced/internal/groups/group"
-	"harborlane.example/spliced/internal/op"
+	"harborlane.example/spliced/internal/contract/group"
+	"harborlane.example/spliced/internal/contract/op"
 )
 
 func watched(watch func(errorfs.Op) error) func(*replica.Config) {
@@ -44,6 +44,24 @@ func TestLogIsTrimmedAndStateSurvives(t *testing.T) {
 	c.stop(0)
 	c.start(0)
 	c.check(0, 500)
+}
+
+func TestASegmentIsLongOnlyWhileItsRecordsCanBeSquashed(t *testing.T) {
+	t.Parallel()
+	const segment = 64 << 10
+	c := newCluster(t, 3, 1, func(cfg *replica.Config) { cfg.SegmentBytes, cfg.LongSegmentBytes = segment, 1024*segment })
+	h, first, value := c.hosts[0], segments(t, c.configs[0])[0], make([]byte, segment/16)
+	for h.Logged() < 4*segment {
+		call(t, h, shard(0), &put{[]byte("busy"), value})
+	}
+	require.Contains(t, segments(t, c.configs[0]), first)
+	n := 0
+	eventually(t, "rows that stay bring a checkpoint", func() bool {
+		n++
+		call(t, h, shard(0), &put{number(n), value})
+		return !slices.Contains(segments(t, c.configs[0]), first)
+	})
+	require.Less(t, h.Logged(), c.configs[0].LongSegmentBytes)
 }
 
 func TestAQuietMachineCheckpointsToo(t *testing.T) {

@@ -11,7 +11,7 @@ import (
 
 	"harborlane.example/spliced/internal/cluster/store"
 	"harborlane.example/spliced/internal/cluster/wal"
-	"harborlane.example/spliced/internal/recovery"
+	"harborlane.example/spliced/internal/money/recovery"
 )
 
 // imprintFile holds the directory's imprint from when a cluster's machine last took part in all its groups.
@@ -22,6 +22,24 @@ const upgradeFile = "UPGRADE"
 
 // shiftFile keeps a single machine's imprint the same through an upgrade.
 const shiftFile = "IMPRINT.shift"
+
+// inheritedFile holds the imprint that a directory is to have, until its first start.
+const inheritedFile = "IMPRINT.inherited"
+
+// adoptImprint follows the judging of the mark, since a directory that has yet to run has none, and that is no sign of a further restore.
+func (h *Host) adoptImprint() error {
+	var inherited uint64
+	if err := h.dir.Load(inheritedFile, &inherited); errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	h.imprintShift ^= h.Disk().Imprint ^ inherited
+	if err := h.dir.Save(shiftFile, h.imprintShift); err != nil {
+		return err
+	}
+	return errors.Join(h.cfg.FS.Remove(filepath.Join(h.cfg.Dir, inheritedFile)), wal.SyncDir(h.cfg.FS, h.cfg.Dir))
+}
 
 // Disk returns what the start found out about a single machine's directory. A cluster's groups learn of old disks from their Env.
 func (h *Host) Disk() recovery.Disk {

@@ -15,7 +15,7 @@ import (
 
 	"harborlane.example/spliced/internal/cluster/replica"
 	"harborlane.example/spliced/internal/cluster/store"
-	"harborlane.example/spliced/internal/groups/group"
+	"harborlane.example/spliced/internal/contract/group"
 )
 
 func TestAGroupDoubtsItsRecordsIfMostOfItsDisksAreCopies(t *testing.T) {

@@ -2,8 +2,11 @@ package replica
 
 import (
 	"cmp"
+	"context"
 	"crypto/sha256"
+	"errors"
 	"fmt"
+	"io/fs"
 	"math/rand/v2"
 	"path/filepath"
 	"slices"
@@ -23,20 +26,30 @@ func (c *Config) hostName(purpose string) string {
 	return fmt.Sprintf("%x-%d", name[:16], c.Self)
 }
 
-// MarkPath returns where the machine keeps its freshness mark, or nothing if it has no StateDir.
-func (c *Config) MarkPath() string {
+// markNameFile gives a directory that comes from a vault, and every copy of it, a mark of their own. The directory that it
+// replaces may still run on the same host, and its mark would prove this one stale. The vault fences the two instead.
+const markNameFile = "MARK.name"
+
+// MarkPath returns where the machine keeps its freshness mark, unless it comes from a vault. It is empty without a StateDir.
+func (c *Config) MarkPath() string { return c.markPath("") }
+
+func (c *Config) markPath(name string) string {
 	if c.StateDir == "" {
 		return ""
 	}
-	return filepath.Join(c.StateDir, c.hostName("freshness mark")+".mark")
+	return filepath.Join(c.StateDir, c.hostName("freshness mark"+name)+".mark")
 }
 
 func (h *Host) openMark(end wal.Position, knownStale bool) (err error) {
+	var name string
+	if err := h.dir.Load(markNameFile, &name); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
 	cfg := &h.cfg
 	h.mark, err = freshness.Open(freshness.Config{
-		Files: cmp.Or(cfg.StateFS, vfs.Default), Path: cfg.MarkPath(), Random: rand.Uint64, Log: cfg.Log,
+		Files: cmp.Or(cfg.StateFS, vfs.Default), Path: cfg.markPath(name), Random: rand.Uint64, Log: cfg.Log,
 		KnownEmpty: cfg.FromSeed || cfg.clustered() && !h.dir.Founder, KnownStale: knownStale, Lazy: !cfg.clustered() || !h.used(),
-		Unused: cfg.clustered() && !h.used(), Alone: !cfg.clustered(), Unattended: cfg.Unattended,
+		Unused: cfg.clustered() && !h.used(), Alone: !cfg.clustered(), Unattended: cfg.Unattended, Remote: h.fetchRemoteMark(context.Background()),
 	}, h.dir, end)
 	return err
 }
@@ -66,7 +79,6 @@ func (h *Host) joining() {
 	h.marker.mu.Lock()
 	defer h.marker.mu.Unlock()
 	h.marker.state.entered = true
-	h.marker.state.serving = h.marker.state.serving || !h.reportsServing()
 }
 
 // engageMark precedes any input that could make another copy of the directory stale.
@@ -85,9 +97,6 @@ func (h *Host) noteServing() {
 		h.gossip.due.Ring()
 	}
 }
-
-// reportsServing is false while a machine may run 0.4.0, which does not. Every run then counts as one that serves.
-func (h *Host) reportsServing() bool { return h.Version(h.cfg.Self).Format >= 8 }
 
 // heedMark tells a cluster's Cores what the mark has found. It comes before the workers run.
 func (h *Host) heedMark() {

@@ -10,7 +10,7 @@ import (
 	"harborlane.example/spliced/internal/cluster/freshness"
 	"harborlane.example/spliced/internal/cluster/replica"
 	"harborlane.example/spliced/internal/lab/disk"
-	"harborlane.example/spliced/internal/recovery"
+	"harborlane.example/spliced/internal/money/recovery"
 )
 
 func (c *cluster) copyOf(dir string) string {

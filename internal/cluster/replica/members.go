@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"harborlane.example/spliced/internal/op"
+	"harborlane.example/spliced/internal/contract/op"
 )
 
 // Member is a machine that the node has, or has had. Its number is never used again.

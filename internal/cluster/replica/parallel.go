@@ -36,16 +36,22 @@ func parallel(threads int, pool *workers.Pool) func(n int, task func(i int)) tim
 	}
 }
 
-// yielder gives others up to half of a thread, so that a crowd of handshakes cannot get in ahead of every pass.
+// yieldEvery is how often a thread that runs Steps lets others have it. A commit needs a thread about eight times in turn.
+const yieldEvery = 400 * time.Microsecond
+
+// yielder gives others up to half of a thread, so that a crowd of handshakes cannot get in ahead of every Step.
 func yielder() func() {
-	resumes := time.Now()
+	began := time.Now()
+	var next, given time.Duration
 	return func() {
-		began := time.Now()
-		if began.Before(resumes) {
+		now := time.Since(began)
+		if now < next {
 			return
 		}
 		socket.Nudge()
 		runtime.Gosched()
-		resumes = resumes.Add(2 * time.Since(began))
+		resumed := time.Since(began)
+		given += resumed - now
+		next = max(resumed+yieldEvery, 2*given)
 	}
 }

@@ -7,10 +7,10 @@ import (
 	"regexp"
 	"slices"
 
+	"harborlane.example/spliced/internal/base/codec"
 	"harborlane.example/spliced/internal/cluster/replica/balance"
 	"harborlane.example/spliced/internal/cluster/replica/core"
-	"harborlane.example/spliced/internal/codec"
-	"harborlane.example/spliced/internal/op"
+	"harborlane.example/spliced/internal/contract/op"
 )
 
 var zoneName = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]{0,62}$`)

@@ -77,18 +77,13 @@ func asIfDone(groups []GroupStatus, handovers []core.Wish) []GroupStatus {
 	return groups
 }
 
-// noteAnnounced gathers what all machines have announced, and prepares for the groups that are coming here.
+// noteAnnounced gathers what all machines have announced.
 func (h *Host) noteAnnounced() {
 	all := h.gossip.announcing.wishes(time.Now())
 	for _, theirs := range h.recentReports() {
 		all = append(all, theirs.Handovers...)
 	}
 	h.gossip.announced.Store(&all)
-	for _, w := range all {
-		if w.To == h.cfg.Self {
-			h.worker(w.Group).Resume(core.Routine(func(c *core.Core) { c.Prepare(w.Group) }))
-		}
-	}
 }
 
 // Successor returns the machine to which a group's leader is about to hand it over, if there is one.

@@ -17,7 +17,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"harborlane.example/spliced/internal/cluster/replica"
-	"harborlane.example/spliced/internal/groups/group"
+	"harborlane.example/spliced/internal/contract/group"
 )
 
 // forbid keeps some machines from dialling others.

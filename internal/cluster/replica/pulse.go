@@ -32,6 +32,8 @@ type pulses struct {
 	crews atomic.Pointer[crews]
 	// silent has the beats that each missed machine has been silent for.
 	silent atomic.Pointer[map[int]int]
+	// failingOver says that a mate has fallen silent so lately that its peers are still on their way.
+	failingOver atomic.Bool
 }
 
 // crews has the memberships of the groups that a machine holds. It is never changed in place.
@@ -98,6 +100,7 @@ func (h *Host) keepPulse() {
 			}
 		}
 		h.noteSilent(silent)
+		h.pulses.failingOver.Store(slices.ContainsFunc(mates, h.shaken))
 	}
 }
 
@@ -133,7 +136,7 @@ func (h *Host) Heirs(id GroupID) (heirs []int, cutOff bool) {
 	if !held {
 		return nil, false
 	}
-	heirs = membership.Heirs(id, h.cfg.Self, h.cfg.machines(), c.zones)
+	heirs = core.Heirs(membership, id, h.cfg.Self, h.cfg.machines(), c.zones)
 	heirs = preferring(heirs, func(machine int) bool { return !h.reluctant(machine) })
 	if membership.Voters.Len() > core.MinReplicas { // Of three, no heir could take over beside a dead one.
 		heirs = preferring(heirs, func(machine int) bool { return h.mesh.Silence(machine) < dialLastAfter })

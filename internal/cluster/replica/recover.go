@@ -43,11 +43,8 @@ func (h *Host) openLog(judge func(end wal.Position) error) (err error) {
 	}
 	if h.cfg.clustered() {
 		h.log.Recycle()
-		if !h.reportsServing() && h.used() { // An empty directory learns the format from the others.
-			h.mark.Serve()
-		}
 		h.marker = startMarkWriter(h.mark, h.log)
-	} else {
+	} else if !h.cfg.NoReceipts {
 		h.log.GiveReceipts()
 		h.log.Witness(h.mark.Advance)
 	}

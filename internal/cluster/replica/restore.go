@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"crypto/rand"
 	"errors"
 	"time"
 
@@ -20,7 +21,19 @@ type (
 )
 
 // Restore fills a directory that Format has just made. Its groups then start as stale. After a failure the directory must not be run.
-func Restore(cfg Config, backup Backup) (err error) {
+func Restore(cfg Config, backup Backup) error { return fill(cfg, backup, nil) }
+
+// Inheritance is what a single machine had found out about restores, when its rows were copied.
+type Inheritance struct {
+	// Imprint is as in recovery.Disk, and Rollbacks as in group.Env.
+	Imprint   uint64
+	Rollbacks uint32
+}
+
+// Inherit is Restore for rows that lack nothing. The groups then start as they would have on the machine that they come from.
+func Inherit(cfg Config, rows Backup, from Inheritance) error { return fill(cfg, rows, &from) }
+
+func fill(cfg Config, backup Backup, inherited *Inheritance) (err error) {
 	dir, err := cfg.claim(true)
 	if err != nil {
 		return err
@@ -37,6 +50,9 @@ func Restore(cfg Config, backup Backup) (err error) {
 	var groups []AddedGroup // It does no harm that the founding ones are among them.
 	restoreGroup := func(from Origin, rows Rows) error {
 		groups = append(groups, AddedGroup{ID: GroupID{Index: from.Group}, Begun: true})
+		if inherited != nil {
+			return c.Inherit(from.Group, inherited.Rollbacks, rows)
+		}
 		return c.Restore(from, withoutMachines(rows))
 	}
 	if err := errors.Join(backup(restoreGroup), db.Close()); err != nil {
@@ -44,6 +60,11 @@ func Restore(cfg Config, backup Backup) (err error) {
 	}
 	if err := dir.Save(catalogFile, groups); err != nil {
 		return err
+	}
+	if inherited != nil {
+		if err := errors.Join(dir.Save(inheritedFile, inherited.Imprint), dir.Save(markNameFile, rand.Text())); err != nil {
+			return err
+		}
 	}
 	if err := freshness.Succeed(dir, time.Now()); err != nil {
 		return err

@@ -7,8 +7,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"harborlane.example/spliced/internal/groups/group"
-	"harborlane.example/spliced/internal/groups/group/grouptest"
+	"harborlane.example/spliced/internal/contract/group"
+	"harborlane.example/spliced/internal/contract/group/grouptest"
 )
 
 // sleeper has a timer that it set before a sleep, and a stored date that is due much sooner.

@@ -6,7 +6,7 @@ import (
 
 	"harborlane.example/spliced/internal/cluster/replica/core"
 	"harborlane.example/spliced/internal/cluster/store"
-	"harborlane.example/spliced/internal/op"
+	"harborlane.example/spliced/internal/contract/op"
 )
 
 // Snapshot is this machine's part of a backup: the groups that it leads, as they were at one moment.
@@ -18,6 +18,8 @@ type Snapshot struct {
 	host   *Host
 	limit  *time.Timer
 	resume func()
+	// badReads is the DB's count from before.
+	badReads int64
 }
 
 // PinnedGroup is one group of a Snapshot.
@@ -33,7 +35,12 @@ func (s *Snapshot) Resume() (inTime bool) {
 }
 
 // Err must be checked before the end of a group's rows is believed.
-func (s *Snapshot) Err() error { return s.host.db.Err() }
+func (s *Snapshot) Err() error {
+	if s.host.db.BadReads() != s.badReads {
+		return op.Errorf(op.Busy, "machine %d has met damage in its stored state; try again once that is repaired", s.host.cfg.Self)
+	}
+	return s.host.db.Err()
+}
 
 // WithSnapshot takes a Snapshot of a node's groups, which pauses them for at most limit, and passes it to use. The
 // Host cannot close meanwhile, so use must return soon after the node or the mesh has stopped.
@@ -43,7 +50,7 @@ func (h *Host) WithSnapshot(node uint32, limit time.Duration, use func(*Snapshot
 	}
 	defer h.snapshotting.Unlock()
 	resumed := make(chan struct{})
-	s := &Snapshot{host: h, resume: sync.OnceFunc(func() { close(resumed) })}
+	s := &Snapshot{host: h, badReads: h.db.BadReads(), resume: sync.OnceFunc(func() { close(resumed) })}
 	s.limit = time.AfterFunc(limit, s.resume)
 	defer s.Resume()
 	pinned := make(chan []PinnedGroup, len(h.workers))

@@ -16,6 +16,8 @@ type Space struct {
 	Size, Free int64
 	// Needed is what the machine wants free, to finish the payments in flight and to watch the chain.
 	Needed int64
+	// Ballast is what it has set aside besides, for its next start.
+	Ballast int64
 }
 
 // Low reports whether less is free than is needed.
@@ -27,6 +29,12 @@ func (h *Host) Space() Space { return *h.space.Load() }
 // ShortOfSpace reports whether this machine should begin no payment. That is so if its own disk is low, or if
 // another's is and the hub could not go on without that one.
 func (h *Host) ShortOfSpace() bool { return h.shortOfSpace.Load() }
+
+func (c *Config) leastSpace() int64 { return spareSegments*c.SegmentBytes + c.CacheBytes }
+
+func compactionBytes(stored int64) int64 {
+	return min(stored/storeSharePerCompaction, largestCompaction)
+}
 
 func (h *Host) watchSpace() {
 	ticker := time.NewTicker(measureSpaceEvery)
@@ -44,9 +52,9 @@ func (h *Host) watchSpace() {
 func (h *Host) measureSpace() {
 	var space Space
 	if usage, err := h.disk.GetDiskUsage(h.cfg.Dir); err == nil && usage.TotalBytes > 0 {
-		compaction := min(h.db.Bytes()/storeSharePerCompaction, largestCompaction)
-		space = Space{int64(usage.TotalBytes), int64(usage.AvailBytes), spareSegments*h.cfg.SegmentBytes + h.cfg.CacheBytes + compaction}
+		space = Space{Size: int64(usage.TotalBytes), Free: int64(usage.AvailBytes), Needed: h.cfg.leastSpace() + compactionBytes(h.db.Bytes())}
 	}
+	space.Ballast = h.growBallast(space)
 	h.space.Store(&space)
 	short := space.Low() || h.cfg.clustered() && h.othersRunOut()
 	if was := h.shortOfSpace.Swap(short); short && !was {

@@ -58,7 +58,7 @@ func (h *Host) weigh(members []Member, groups []GroupStatus, seen *attendance) {
 		return
 	}
 	for machine := range conditions {
-		conditions[machine].Shaken = h.shaken(machine)
+		conditions[machine].Shaken, conditions[machine].Congested = h.shaken(machine), h.congested.Load()
 	}
 	for _, wish := range h.Placement().Plan(standings, asIfDone(groups, h.gossip.announcing.wishes(time.Now())), conditions...) {
 		if wish.Kind == core.MoveLead && conditions[wish.From].Slow == "" && conditions[wish.From].Open > 0 {

@@ -1,7 +1,7 @@
 package replica
 
 import (
-	"harborlane.example/spliced/internal/groups/keyspace"
+	"harborlane.example/spliced/internal/contract/keyspace"
 )
 
 func init() {

@@ -1,6 +1,7 @@
 package replica_test
 
 import (
+	"bytes"
 	"encoding/json"
 	"os"
 	"path/filepath"
@@ -11,7 +12,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"harborlane.example/spliced/internal/cluster/store"
-	"harborlane.example/spliced/internal/recovery"
+	"harborlane.example/spliced/internal/money/recovery"
 )
 
 func TestAnUpgradeInPlaceBeginsNoEra(t *testing.T) {
@@ -69,7 +70,7 @@ func asFormat5(t *testing.T, dir string) {
 	text, err := os.ReadFile(path)
 	require.NoError(t, err)
 	var label map[string]any
-	require.NoError(t, json.Unmarshal(text, &label))
+	require.NoError(t, json.NewDecoder(bytes.NewReader(text)).Decode(&label))
 	label["version"] = 5
 	text, err = json.Marshal(label)
 	require.NoError(t, err)

@@ -5,9 +5,9 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"harborlane.example/spliced/internal/base/format"
 	"harborlane.example/spliced/internal/cluster/mesh"
-	"harborlane.example/spliced/internal/format"
-	"harborlane.example/spliced/internal/op"
+	"harborlane.example/spliced/internal/contract/op"
 )
 
 // Version is what a machine reports of its program and its format. It is zero for one that has not been heard.

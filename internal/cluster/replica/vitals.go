@@ -5,8 +5,10 @@ import (
 	"sync"
 	"time"
 
+	"harborlane.example/spliced/internal/base/format"
 	"harborlane.example/spliced/internal/cluster/replica/balance"
 	"harborlane.example/spliced/internal/cluster/replica/core"
+	"harborlane.example/spliced/internal/sys/cputime"
 )
 
 const (
@@ -91,6 +93,7 @@ func (h *Host) examine() {
 			return
 		}
 		was, verdict := h.Verdict(h.cfg.Self), judge.Observe(vitals, h.othersVitals())
+		h.congested.Store(judge.Congested())
 		h.fitness.health.Store(&health{vitals, verdict})
 		h.cfg.Log.Debug("measured this machine", "vitals", vitals)
 		if verdict.Slow != was.Slow || verdict.Wary != was.Wary || !verdict.Wary && verdict.Handicap != was.Handicap {
@@ -116,19 +119,31 @@ func (h *Host) logVerdict(v balance.Verdict) {
 // measureRound takes a round, unless the Host stops.
 func (h *Host) measureRound() (v balance.Vitals, ok bool) {
 	began, stepTime, events := time.Now(), h.meter.StepTime.Load(), h.meter.Events.Load()
-	loadTime := h.meter.LoadTime.Load()
-	var probes time.Duration
+	loadTime, usedBefore := h.meter.LoadTime.Load(), cputime.Used()
+	var probes, backlog time.Duration
 	for ; time.Since(began) < roundEvery-probeEvery/2; probes++ {
-		due := time.Now().Add(probeEvery/2 + rand.N(probeEvery))
+		from, used, wait := time.Now(), cputime.Used(), probeEvery/2+rand.N(probeEvery)
 		select {
-		case <-time.After(time.Until(due)):
-			v.Lateness += time.Since(due)
+		case <-time.After(wait):
+			span := time.Since(from)
+			v.Lateness, backlog = v.Lateness+span-wait, backlog+h.mesh.Backlog()
+			use := h.useSince(from, used)
+			if h.congested.Load() { // Fuller turns also send fewer bytes.
+				use = 1
+			}
+			h.slack.observe(span, use, span-wait)
 		case <-h.stopping:
 			return v, false
 		}
 	}
 	stepTime, events = h.meter.StepTime.Load()-stepTime, h.meter.Events.Load()-events
 	v.Lateness /= max(probes, 1)
+	if format.Has(format.LinkBacklog) {
+		v.Backlog = backlog / max(probes, 1)
+	}
+	if format.Has(format.CPUUse) {
+		v.Use = h.useSince(began, usedBefore)
+	}
 	if events >= fewestEvents {
 		v.EventCost = time.Duration(stepTime / events)
 	}
@@ -137,6 +152,11 @@ func (h *Host) measureRound() (v balance.Vitals, ok bool) {
 	v.Flush, v.Flushing = h.fitness.flushes.take()
 	v.RoundTrip = h.roundTrip()
 	return v, true
+}
+
+// useSince is the part of its cores that the process has used since a time, by which it had used so much.
+func (h *Host) useSince(from time.Time, used time.Duration) float64 {
+	return float64(cputime.Used()-used) / float64(time.Since(from)) / float64(h.cfg.Workers)
 }
 
 // usableThreads allows for each group's Steps running on one thread.

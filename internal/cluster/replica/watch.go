@@ -8,6 +8,8 @@ import (
 
 const (
 	watchEvery = 200 * time.Millisecond
+	// A long turn is often followed by the long message that it made. The waits for their keepalives then add up, and must stay well short of an election.
+	standInEvery = 50 * time.Millisecond
 	// A worker that has been in one turn for longestTurn counts as hung, and loses its leads.
 	longestTurn = 10 * time.Second
 )
@@ -15,6 +17,7 @@ const (
 // watch looks after what a worker cannot: the disk, the other machines' processes, and itself.
 func (h *Host) watch() {
 	var lookouts [MaxMachines]lookout
+	var aftermath aftermath
 	ticker := time.NewTicker(watchEvery)
 	defer ticker.Stop()
 	for {
@@ -31,22 +34,68 @@ func (h *Host) watch() {
 				(*door).Relocate()
 			}
 		}
-		h.keepAlive()
+		aftermath.check(h)
 		for machine := range h.Members() {
 			h.watchMachine(machine, &lookouts[machine])
+		}
+	}
+}
+
+// Panicked returns the function that counts a panic which was contained outside a Step, or nil if none is to be contained.
+func (h *Host) Panicked() func() {
+	if !h.cfg.ContainPanics {
+		return nil
+	}
+	return func() { h.meter.Panics.Add(1) }
+}
+
+// aftermath follows a contained panic, which may have left a shared lock held.
+type aftermath struct {
+	panics int64
+	until  time.Time
+}
+
+// check ends the process if a worker hangs soon after one. An orderly stop would wait for that worker.
+func (a *aftermath) check(h *Host) {
+	if panics := h.meter.Panics.Load(); panics != a.panics {
+		a.panics, a.until = panics, time.Now().Add(3*longestTurn)
+	}
+	if time.Now().Before(a.until) && h.stuckWorker() != nil && !h.DiskHung() {
+		panic("a worker hangs after a contained panic")
+	}
+}
+
+// standIn gives the keepalives that replace late heartbeats.
+func (h *Host) standIn() {
+	spoke := make([]time.Time, len(h.workers))
+	ticker := time.NewTicker(standInEvery)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-ticker.C:
+		case <-h.stopping:
+			return
+		}
+		for i, w := range h.workers {
+			if time.Since(spoke[i]) >= watchEvery && h.keepAlive(w) {
+				spoke[i] = time.Now()
+			}
+		}
+		for machine := range h.Members() {
 			h.awaitLongMessage(machine)
 		}
 	}
 }
 
-// keepAlive speaks for the workers that are in a long turn. An election would not help their groups: a new
+// keepAlive speaks for a worker if it is in a long turn. An election would not help its groups: a new
 // leader begins with a long turn of its own, to load its shard, and would be voted out in the same way.
-func (h *Host) keepAlive() {
-	for _, w := range h.workers {
-		if took := w.busyFor(); took >= watchEvery && took < longestTurn && !w.stuck() {
-			h.broadcast(w.keepalives())
-		}
+func (h *Host) keepAlive(w *worker) (spoke bool) {
+	took := w.busyFor()
+	if took < watchEvery || took >= longestTurn || w.stuck() {
+		return false
 	}
+	h.broadcast(w.keepalives())
+	return true
 }
 
 // awaitLongMessage stands in for the heartbeats that wait behind a machine's long message, and for their answers. An election

@@ -10,17 +10,27 @@ import (
 type Snapshot struct {
 	cursor *cursor
 	rest   []byte // the lowest key that is still to be read
+	// skipsHistory leaves out the penalty history, and skipped says that there was some.
+	skipsHistory, skipped bool
 }
 
 // Snapshot must be closed before the DB is.
 func (g *Group) Snapshot() *Snapshot { return g.SnapshotAfter(new(Snapshot)) }
+
+// SnapshotWithoutHistory is a Snapshot of all but the penalty history.
+func (g *Group) SnapshotWithoutHistory() *Snapshot {
+	return g.SnapshotAfter(&Snapshot{skipsHistory: true})
+}
+
+// Skipped reports whether any rows have been left out so far.
+func (s *Snapshot) Skipped() bool { return s.skipped }
 
 // SnapshotAfter has only the keys beyond those that have been read from an earlier one.
 func (g *Group) SnapshotAfter(earlier *Snapshot) *Snapshot {
 	c := g.open(nil, earlier.rest, nil)
 	// The cursor has keys in the old entries, which must not be reused.
 	g.dirty.entries = append(make([]byte, 0, cap(g.dirty.entries)), g.dirty.entries...)
-	return &Snapshot{c, earlier.rest}
+	return &Snapshot{c, earlier.rest, earlier.skipsHistory, earlier.skipped}
 }
 
 // Read returns the next record of about size bytes, or nil at the end.
@@ -31,6 +41,11 @@ func (s *Snapshot) Read(size int) []byte {
 		if value == nil {
 			s.Close()
 			break
+		}
+		if s.skipsHistory && inHistory(key) {
+			s.skipped = true
+			s.cursor.seek(historyEnd)
+			continue
 		}
 		w.write(key, value, false)
 	}
@@ -52,6 +67,7 @@ type Replacement struct {
 	db      *DB
 	old     space
 	started bool
+	gap     *Gap
 }
 
 // Replace begins a Replacement, and makes any earlier one void.
@@ -81,10 +97,11 @@ func (r *Replacement) Write(records ...[]byte) error {
 // Adopt switches the group to a Replacement, after at least one Write and with none under way.
 // The switch is durable once commit has run.
 func (g *Group) Adopt(r *Replacement, mark []byte) (commit func() error) {
-	*g = Group{db: g.db, space: r.old.next(), inPebble: true}
+	*g = Group{db: g.db, space: r.old.next(), inPebble: true, gap: r.gap}
 	return func() error {
 		err := r.db.write(func(b *pebble.Batch) error {
-			return errors.Join(r.old.erase(b), r.old.next().setMark(b, mark))
+			return errors.Join(r.old.erase(b), r.old.next().setMark(r.db, b, mark),
+				r.db.setMark(b, r.old.noteKey(gapNote), r.gap.encode()), r.db.setMark(b, r.old.noteKey(outvotedNote), nil))
 		})
 		if err != nil {
 			return err

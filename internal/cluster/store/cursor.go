@@ -2,6 +2,7 @@ package store
 
 import (
 	"bytes"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
 )
@@ -9,6 +10,7 @@ import (
 // cursor merges tables and pebble into one ordered run of live keys.
 type cursor struct {
 	db     *DB
+	space  space
 	layers [3][]cell // newest first
 	stored *pebble.Iterator
 	skip   int  // the length of the group's prefix on pebble's keys
@@ -17,10 +19,10 @@ type cursor struct {
 
 // open starts at from, which is not below prefix. newest lies over everything that is applied.
 func (g *Group) open(prefix, from []byte, newest []cell) *cursor {
-	c := &cursor{db: g.db}
+	c := &cursor{db: g.db, space: g.space}
 	c.layers = [...][]cell{newest, g.dirty.sorted(prefix, from), nil}
 	if g.frozen != nil {
-		c.layers[2] = g.frozen().sorted(prefix, from)
+		c.layers[2] = g.frozen.sorted(prefix, from)
 	}
 	if !g.inPebble {
 		return c
@@ -46,6 +48,18 @@ func successor(prefix []byte) []byte {
 	}
 	prefix[len(prefix)-1]++
 	return prefix
+}
+
+// seek moves on to the first key that is not below from.
+func (c *cursor) seek(from []byte) {
+	for i, layer := range c.layers {
+		first, _ := slices.BinarySearchFunc(layer, cell{key: from}, byKey)
+		c.layers[i] = layer[first:]
+	}
+	if c.stored != nil {
+		c.stored.SeekGE(c.space.key(nil, from))
+		c.behind = false
+	}
 }
 
 // next returns a key and value that are valid until the next call. The value is nil at the end.
@@ -86,7 +100,7 @@ func (c *cursor) next() (key, value []byte) {
 func (c *cursor) close() {
 	if c.stored != nil {
 		if err := c.stored.Close(); err != nil {
-			c.db.fail(err)
+			c.db.readFailed(groupSpan(c.space.id), err)
 		}
 		c.stored, c.behind = nil, false
 	}

@@ -23,11 +23,13 @@ import (
 // DB is the checkpointed state of all groups. It is safe for concurrent use.
 //
 // Reads return no errors, because state machines could do nothing with them. A failed read breaks
-// the DB instead, and the caller must check Err before it acts on what it has read.
+// the DB instead, or makes a group Damaged, and the caller must check both before it acts on what it has read.
 type DB struct {
-	pebble *pebble.DB
-	dir    string
-	files  *fencedFS
+	pebble  *pebble.DB
+	dir     string
+	files   *fencedFS
+	options *pebble.Options
+	damage  damage
 
 	once   sync.Once
 	err    error
@@ -43,15 +45,36 @@ type DB struct {
 
 // Open opens or creates the DB, with a block cache that may grow to cacheBytes.
 func Open(fs vfs.FS, dir string, cacheBytes int64) (*DB, error) {
-	return openDB(fs, dir, cacheBytes, false)
+	return openDB(fs, dir, cacheBytes, writable)
 }
 
-func openDB(fs vfs.FS, dir string, cacheBytes int64, readOnly bool) (*DB, error) {
+// OpenTolerant is Open for a DB that is to TolerateDamage next. Pebble reads the tables' footers in the background
+// from the start, and would otherwise break the DB first.
+func OpenTolerant(fs vfs.FS, dir string, cacheBytes int64) (*DB, error) {
+	return openDB(fs, dir, cacheBytes, tolerant)
+}
+
+// OpenReadOnly opens a DB that exists, and needs no free space.
+func OpenReadOnly(fs vfs.FS, dir string, cacheBytes int64) (*DB, error) {
+	return openDB(fs, dir, cacheBytes, readOnly)
+}
+
+type openMode uint8
+
+const (
+	writable openMode = iota
+	tolerant
+	readOnly
+)
+
+func openDB(fs vfs.FS, dir string, cacheBytes int64, mode openMode) (*DB, error) {
 	db := &DB{dir: dir, broken: make(chan struct{}), released: make(chan struct{})}
+	db.damage.reported, db.damage.located = map[string]bool{}, map[string]bool{}
+	db.damage.tolerated.Store(mode == tolerant)
 	db.files = &fencedFS{FS: fs, db: db}
 	options := &pebble.Options{
 		FS:                 pacedFS{orderedFS{db.files, db}, db},
-		ReadOnly:           readOnly,
+		ReadOnly:           mode == readOnly,
 		DisableWAL:         true,
 		FormatMajorVersion: pebble.FormatTableFormatV6,
 		CacheSize:          cacheBytes,
@@ -62,13 +85,17 @@ func openDB(fs vfs.FS, dir string, cacheBytes int64, readOnly bool) (*DB, error)
 		L0StopWritesThreshold: 64,
 		Logger:                pebbleLogger{db},
 		EventListener: &pebble.EventListener{
-			BackgroundError: db.abandon,
-			DataCorruption:  func(info pebble.DataCorruptionInfo) { db.fail(info.Details) },
+			BackgroundError: db.onBackgroundError,
+			DataCorruption:  db.onCorruption,
 		},
 	}
 	// Keys, hashes and signatures do not compress.
 	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone })
 	options.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
+	// That kind of ingestion is durable only through pebble's own log.
+	options.Experimental.DisableIngestAsFlushable = func() bool { return true }
+	options.EnsureDefaults()
+	db.options = options
 	return db, db.end(db.await(func() (err error) {
 		db.pebble, err = pebble.Open(dir, options)
 		return err
@@ -170,7 +197,7 @@ func (db *DB) get(key []byte) (value []byte) {
 		err = stored.Close()
 	}
 	if err != nil {
-		db.fail(err)
+		db.readFailed(spanOf(key), err)
 		return nil
 	}
 	return value
@@ -181,6 +208,8 @@ func (db *DB) write(fill func(*pebble.Batch) error) error { return db.writeSized
 
 // writeSized is write with room for that many bytes from the start.
 func (db *DB) writeSized(size int, fill func(*pebble.Batch) error) error {
+	db.damage.writing.RLock()
+	defer db.damage.writing.RUnlock()
 	return db.await(func() error {
 		b := db.pebble.NewBatchWithSize(size)
 		defer b.Close()
@@ -196,5 +225,20 @@ type pebbleLogger struct{ db *DB }
 func (pebbleLogger) Infof(string, ...any)  {}
 func (pebbleLogger) Errorf(string, ...any) {} // Those that matter also reach the EventListener.
 func (l pebbleLogger) Fatalf(format string, args ...any) {
-	l.db.abandon(fmt.Errorf(format, args...))
+	fatal := fatalError{text: fmt.Sprintf(format, args...)}
+	for _, arg := range args {
+		if cause, ok := arg.(error); ok {
+			fatal.cause = cause
+		}
+	}
+	l.db.abandon(fatal)
 }
+
+// fatalError keeps the cause that pebble only prints, so that callers can tell a full disk.
+type fatalError struct {
+	text  string
+	cause error
+}
+
+func (e fatalError) Error() string { return e.text }
+func (e fatalError) Unwrap() error { return e.cause }

@@ -1,7 +1,6 @@
 package store
 
 import (
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -11,8 +10,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"harborlane.example/spliced/internal/base/format"
 	"harborlane.example/spliced/internal/cluster/wal"
-	"harborlane.example/spliced/internal/format"
 )
 
 // FormatVersion is the last that the label records, which makes the releases before it refuse the directory. Later
@@ -69,6 +68,7 @@ type Directory struct {
 	path       string
 	// leftoversBefore is a segment of the log, or zero.
 	leftoversBefore uint64
+	small           smallFiles
 }
 
 // LockDirectory takes a directory as it is, for Load and Save.
@@ -187,32 +187,6 @@ func (d *Directory) EarlierReleaseRan() (at time.Time) {
 func HoldsRecords(files vfs.FS, path string) bool {
 	held, _ := files.List(path)
 	return slices.Contains(held, logName) || slices.Contains(held, stateName)
-}
-
-// Load reads a small file that Save wrote.
-func (d *Directory) Load(name string, into any) error {
-	f, err := d.files.Open(d.files.PathJoin(d.path, name))
-	if err != nil {
-		return err
-	}
-	defer f.Close()
-	if err := json.NewDecoder(io.LimitReader(f, 1<<20)).Decode(into); err != nil {
-		return fmt.Errorf("%w: its %s file is unreadable: %w", wal.ErrCorrupt, name, err)
-	}
-	return nil
-}
-
-// Save replaces a small file with a value in JSON, durably, and whole or not at all.
-func (d *Directory) Save(name string, value any) error {
-	name = d.files.PathJoin(d.path, name)
-	f, err := d.files.Create(name+".new", vfs.WriteCategoryUnspecified)
-	if err != nil {
-		return err
-	}
-	if err := errors.Join(json.NewEncoder(f).Encode(value), f.Sync(), f.Close()); err != nil {
-		return err
-	}
-	return errors.Join(d.files.Rename(name+".new", name), wal.SyncDir(d.files, d.path))
 }
 
 // Close releases the lock.

@@ -8,7 +8,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
-	"harborlane.example/spliced/internal/format"
+	"harborlane.example/spliced/internal/base/format"
 )
 
 func FuzzLabel(f *testing.F) {

@@ -52,7 +52,7 @@ func (d *Draft) index() {
 	for ; ; d.indexed, d.offset = d.indexed+1, 0 {
 		w := d.records[d.indexed]
 		if fresh := w.bytes()[d.offset:]; len(fresh) > 0 {
-			d.ahead.add(fresh)
+			_ = d.ahead.add(fresh) // Our own writer made it.
 			d.offset, d.held = len(w.record), d.held+len(fresh)
 			w.inRun = false // What follows must be readable by itself.
 		}

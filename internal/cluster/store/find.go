@@ -5,11 +5,11 @@ func Find(record []byte, key byte) (value []byte, _ error) {
 	var first byte // of the key that the reader is on
 	r := reader{record: record}
 	for r.next() {
-		if r.shared == 0 && len(r.rest) > 0 {
-			first = r.rest[0]
+		if rest := r.rest(); r.shared == 0 && len(rest) > 0 {
+			first = rest[0]
 		}
-		if first == key && r.shared+len(r.rest) == 1 {
-			value = r.value
+		if first == key && r.keyLength() == 1 {
+			value = r.value()
 		}
 	}
 	return value, r.err()

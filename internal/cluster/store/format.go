@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"io/fs"
 
-	"harborlane.example/spliced/internal/format"
+	"harborlane.example/spliced/internal/base/format"
 )
 
 // versionName is the file with the directory's format. It is apart from the label, because it changes while the

@@ -3,7 +3,6 @@ package store
 import (
 	"encoding/binary"
 	"errors"
-	"sync"
 
 	"github.com/cockroachdb/pebble/v2"
 )
@@ -13,6 +12,7 @@ import (
 //	'd' group generation key  ->  value
 //	'm' group                 ->  generation, and the caller's mark of how far the data has come
 //	'l'                       ->  the first segment of the log that is still needed
+//	'l' kind group            ->  a note: see notes.go
 //
 // A copy from another machine is built under the next generation, and one write switches to it.
 type space struct {
@@ -29,8 +29,8 @@ func (s space) markKey() []byte { return binary.BigEndian.AppendUint64([]byte{'m
 
 func (s space) next() space { return space{s.id, s.generation + 1} }
 
-func (s space) setMark(b *pebble.Batch, mark []byte) error {
-	return b.Set(s.markKey(), append(binary.BigEndian.AppendUint32(nil, s.generation), mark...), nil)
+func (s space) setMark(db *DB, b *pebble.Batch, mark []byte) error {
+	return db.setMark(b, s.markKey(), append(binary.BigEndian.AppendUint32(nil, s.generation), mark...))
 }
 
 func (s space) erase(b *pebble.Batch) error {
@@ -43,24 +43,21 @@ type Group struct {
 	space
 	inPebble bool  // false spares a young group all look-ups
 	dirty    table // written since the last Freeze
-	// frozen returns what is on its way into pebble, indexed by whichever goroutine asks first. It may be nil.
-	frozen func() *table
+	// frozen is what is on its way into pebble, or nil.
+	frozen *table
 	// filter, unless it is nil, has every key in pebble that frozen lacks.
 	filter *filter
 	misses misses
+	// These are as in its notes.
+	gap      *Gap
+	outvoted bool
 }
-
-// maxLag is how much a group applies before it indexes any, which bounds the wait of its next read to
-// about 20 ms. It then indexes a stride at a time. See journal/copies.md.
-const (
-	maxLag = 8 << 20
-	stride = 256 << 10
-)
 
 // Group loads a group, with the mark of its last checkpoint, or nil if it has had none.
 func (db *DB) Group(id uint64) (g *Group, mark []byte) {
 	g = &Group{db: db, space: space{id: id}}
-	if stored := db.get(g.markKey()); stored != nil {
+	g.gap, g.outvoted = db.storedGap(g.space), db.getMark(g.noteKey(outvotedNote)) != nil
+	if stored := db.markOf(g.space); stored != nil {
 		g.generation, g.inPebble, mark = binary.BigEndian.Uint32(stored), true, stored[4:]
 	}
 	return g, mark
@@ -81,27 +78,26 @@ func (db *DB) Groups() (ids []uint64) {
 	return ids
 }
 
-// Apply carries out a record that a Draft made. It keeps the record, which must never change.
+// Apply carries out a record that a Draft made. It keeps the record, which must never change. After an error the
+// group has only a part of the record, and must not be used.
 func (g *Group) Apply(record []byte) error {
-	_, err := g.ApplyAndFind(record, 0)
-	return err
+	if len(record) == 0 {
+		return nil
+	}
+	return g.dirty.add(record)
 }
 
 // ApplyAndFind is Apply and Find in one pass over the record.
 func (g *Group) ApplyAndFind(record []byte, key byte) ([]byte, error) {
-	value, err := Find(record, key)
-	if err != nil || len(record) == 0 {
+	t, number := &g.dirty, len(g.dirty.records)
+	if err := g.Apply(record); err != nil {
 		return nil, err
 	}
-	g.dirty.add(record)
-	if g.dirty.lag > maxLag {
-		g.dirty.index(maxLag - stride)
+	if e := t.lookUp([]byte{key}); e != nil && e.record() == number {
+		return t.value(e), nil
 	}
-	return value, nil
+	return nil, nil
 }
-
-// Index spares the next read the wait for what has been applied so far.
-func (g *Group) Index() { g.dirty.index(0) }
 
 // Get returns nil if there is no such key.
 func (g *Group) Get(key []byte) []byte {
@@ -109,7 +105,7 @@ func (g *Group) Get(key []byte) []byte {
 		return value
 	}
 	if g.frozen != nil {
-		if value, found := g.frozen().get(key); found {
+		if value, found := g.frozen.get(key); found {
 			return value
 		}
 	}
@@ -128,30 +124,29 @@ type Checkpoint struct {
 	db    *DB
 	group *Group
 	space
-	table func() *table
+	table *table
 	mark  []byte
 	// filter is what the group will have afterwards. Save may read up to affordableKeys to make a new one.
 	filter         *filter
 	affordableKeys int
+	hadGap         bool
 }
 
 // Freeze begins a checkpoint. The one before it must have been released.
 func (g *Group) Freeze(mark []byte) *Checkpoint {
 	t := g.dirty
-	g.dirty, g.inPebble = table{}, true
-	g.frozen = sync.OnceValue(func() *table {
-		t.index(0)
-		return &t
-	})
-	return &Checkpoint{g.db, g, g.space, g.frozen, mark, g.filter, g.misses.affordableKeys()}
+	g.dirty, g.frozen, g.inPebble = table{expected: t.used}, &t, true
+	c := &Checkpoint{db: g.db, group: g, space: g.space, table: g.frozen, mark: mark, filter: g.filter, hadGap: g.gap != nil}
+	if !c.hadGap { // A filter would lack the keys that are backfilled later.
+		c.affordableKeys = g.misses.affordableKeys()
+	}
+	return c
 }
 
 // Save writes a checkpoint into pebble, from any goroutine. It is durable after the next Sync.
 func (c *Checkpoint) Save() error {
 	pacer := c.db.newPacer(false)
-	table := c.table() // A leader's read may be waiting for this, so it does not pause.
-	pacer.pause()
-	cells := table.sorted(nil, nil)
+	cells := c.table.sorted(nil, nil)
 	err := c.db.writeSized(c.batchSize(cells), func(b *pebble.Batch) error { return c.fill(b, cells, pacer) })
 	if err != nil || c.filter.hasRoom() {
 		return err
@@ -161,7 +156,7 @@ func (c *Checkpoint) Save() error {
 		c.filter, err = c.db.readFilter(c.space, c.affordableKeys)
 	}
 	if err != nil {
-		c.db.fail(err)
+		c.db.readFailed(groupSpan(c.id), err)
 	}
 	return c.db.Err()
 }
@@ -182,6 +177,10 @@ func (c *Checkpoint) batchSize(cells []cell) int {
 
 func (c *Checkpoint) fill(b *pebble.Batch, cells []cell, pacer *pacer) (err error) {
 	var key []byte
+	var gap *Gap
+	if c.hadGap { // A Backfill may have narrowed it since.
+		gap = c.db.storedGap(c.space)
+	}
 	for i, cell := range cells {
 		if i%cellsPerPause == 0 {
 			pacer.pause()
@@ -190,13 +189,13 @@ func (c *Checkpoint) fill(b *pebble.Batch, cells []cell, pacer *pacer) (err erro
 		if cell.value != nil && c.filter != nil {
 			c.filter.add(hashOf(cell.key))
 		}
-		if cell.value != nil {
+		if cell.value != nil || gap.holds(cell.key) {
 			err = errors.Join(err, b.Set(key, cell.value, nil))
 		} else {
 			err = errors.Join(err, b.Delete(key, nil))
 		}
 	}
-	return errors.Join(err, c.setMark(b, c.mark))
+	return errors.Join(err, c.setMark(c.db, b, c.mark))
 }
 
 // Release frees the memory of a checkpoint that has been saved. It belongs on the group's goroutine.
@@ -210,5 +209,5 @@ func (c *Checkpoint) Release() {
 	case c.filter == nil && c.affordableKeys > 0:
 		g.misses.tooFew = g.misses.count
 	}
-	g.frozen, g.filter, g.dirty.expected = nil, c.filter, c.table().used
+	g.frozen, g.filter = nil, c.filter
 }

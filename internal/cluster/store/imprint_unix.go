@@ -21,6 +21,15 @@ func Imprint(path string) uint64 {
 	return uint64(file.Ctim.Nano()) ^ file.Ino<<32
 }
 
+// Allocated returns the bytes of disk that a file holds, whatever its length. It is zero if that is unknown.
+func Allocated(path string) int64 {
+	var file unix.Stat_t
+	if unix.Stat(path, &file) != nil {
+		return 0
+	}
+	return file.Blocks * 512
+}
+
 // backdatedBy is more than a file system's clock can be off by.
 const backdatedBy = 3 * time.Second
 

@@ -25,7 +25,6 @@ const walksPerSort = 16
 // sorted returns the cells whose keys begin with prefix and are not below from. The keys are valid until the next add.
 // With no prefix it leaves the order alone, so a checkpoint may call it while its group scans the same table.
 func (t *table) sorted(prefix, from []byte) (cells []cell) {
-	t.index(0)
 	if len(prefix) == 0 {
 		slots := t.sortedSince(0, t.used)
 		cells = make([]cell, 0, len(slots))

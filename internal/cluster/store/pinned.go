@@ -3,37 +3,36 @@ package store
 import (
 	"bytes"
 	"slices"
+
+	"github.com/cockroachdb/pebble/v2"
 )
 
-// Pinned is a Snapshot that costs the group's goroutine next to nothing. Another goroutine reads it, and does the
-// indexing and sorting. It must be closed before the DB is.
+// Pinned is a Snapshot that costs the group's goroutine only a copy of its index. Another goroutine reads it, and does the
+// sorting. It must be closed before the DB is.
 type Pinned struct {
 	snapshot Snapshot
 	space    space
 	// These are dropped once they have been sorted into the snapshot.
-	records [][]byte
-	frozen  func() *table
+	later         [][]byte
+	dirty, frozen *table
 }
 
-// Pin captures what the group has applied.
-func (g *Group) Pin() *Pinned {
+// Pin captures what the group has applied, under some later records that must never change.
+func (g *Group) Pin(later ...[]byte) *Pinned {
 	stored := Group{db: g.db, space: g.space, inPebble: g.inPebble}
-	return &Pinned{Snapshot{cursor: stored.open(nil, nil, nil)}, g.space, slices.Clone(g.dirty.records), g.frozen}
+	return &Pinned{Snapshot{cursor: stored.open(nil, nil, nil)}, g.space, slices.Clone(later), g.dirty.copy(), g.frozen}
 }
 
 func (p *Pinned) sort() {
-	layers := &p.snapshot.cursor.layers
-	if p.records != nil {
-		var recent table
-		for _, record := range p.records {
-			recent.add(record)
+	if p.dirty == nil {
+		return
+	}
+	for i, t := range []*table{tableOf(p.later), p.dirty, p.frozen} {
+		if t != nil {
+			p.snapshot.cursor.layers[i] = t.sorted(nil, nil)
 		}
-		layers[1] = recent.sorted(nil, nil)
 	}
-	if p.frozen != nil {
-		layers[2] = p.frozen().sorted(nil, nil)
-	}
-	p.records, p.frozen = nil, nil
+	p.later, p.dirty, p.frozen = nil, nil, nil
 }
 
 // Get returns nil if there is no such key. It must come before the first Read.
@@ -55,7 +54,30 @@ func (p *Pinned) Get(key []byte) []byte {
 	return nil
 }
 
-// Read is a Snapshot's. The caller must check the DB's Err before it takes nil for the end.
+// Scan is a Draft's. Like Get, it must come before the first Read.
+func (p *Pinned) Scan(prefix, from []byte, visit func(key, value []byte) bool) {
+	if bytes.Compare(from, prefix) < 0 {
+		from = prefix
+	}
+	p.sort()
+	c := *p.snapshot.cursor
+	if c.stored != nil {
+		var err error
+		if c.stored, err = c.stored.Clone(pebble.CloneOptions{}); err != nil {
+			c.db.fail(err)
+			return
+		}
+		defer c.close()
+	}
+	c.seek(from)
+	for {
+		if key, value := c.next(); value == nil || !bytes.HasPrefix(key, prefix) || !visit(key, value) {
+			return
+		}
+	}
+}
+
+// Read is a Snapshot's. The caller must check the DB's Err and BadReads before it takes nil for the end.
 func (p *Pinned) Read(size int) []byte {
 	p.sort()
 	return p.snapshot.Read(size)
@@ -63,6 +85,6 @@ func (p *Pinned) Read(size int) []byte {
 
 // Close may be called more than once.
 func (p *Pinned) Close() {
-	p.records, p.frozen = nil, nil
+	p.later, p.dirty, p.frozen = nil, nil, nil
 	p.snapshot.Close()
 }

@@ -14,7 +14,13 @@ func TestAPinnedGroupStaysAsItWas(t *testing.T) {
 	require.NoError(t, g.Apply(record("b", "frozen", "c", "frozen")))
 	frozen := g.Freeze([]byte("second"))
 	require.NoError(t, g.Apply(record("c", "", "d", "recent")))
+	for range 10 {
+		require.NoError(t, g.Apply(record("d", "recent")))
+	}
+	require.Less(t, g.Squash(), 20)
 	pinned := g.Pin()
+	require.NoError(t, g.Apply(record("d", "a value that is soon overwritten", "d", "recent")))
+	g.Squash()
 	defer pinned.Close()
 
 	require.NoError(t, frozen.Save())
@@ -24,6 +30,15 @@ func TestAPinnedGroupStaysAsItWas(t *testing.T) {
 
 	for key, want := range map[string]string{"b": "frozen", "c": "", "d": "recent", "dd": "", "e": "stored", "f": ""} {
 		require.Equal(t, want, string(pinned.Get([]byte(key))), key)
+	}
+	for _, c := range []struct{ prefix, from, want string }{{"", "", "abde"}, {"", "c", "de"}, {"d", "", "d"}, {"a", "", "a"}, {"c", "", ""}} {
+		keys := ""
+		pinned.Scan([]byte(c.prefix), []byte(c.from), func(key, value []byte) bool {
+			keys += string(key)
+			require.Equal(t, value, pinned.Get(key))
+			return true
+		})
+		require.Equal(t, c.want, keys, c)
 	}
 	var pairs []string
 	for r := pinned.Read(1); r != nil; r = pinned.Read(1) {

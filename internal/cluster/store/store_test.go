@@ -88,6 +88,9 @@ func TestLayersReadAsOneMap(t *testing.T) {
 					sealed = sealed[1:]
 					draft.Retire()
 				}
+				if step%5 == 0 {
+					g.Squash()
+				}
 			case 8:
 				if random.IntN(8) > 0 {
 					continue

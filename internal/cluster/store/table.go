@@ -14,14 +14,13 @@ type cell struct{ key, value []byte }
 
 func byKey(a, b cell) int { return bytes.Compare(a.key, b.key) }
 
-// table is a list of records, and an index that finds each key's last write in them. Values stay where
-// they are, and a record is indexed only once somebody reads, which on a follower is the checkpoint.
+// table is a list of records, and an index that finds each key's last write in them. Values stay where they are.
 //
 // The index has no pointers: as a Go map it was half of all that the collector had to scan on a hub.
 type table struct {
 	records [][]byte
-	// indexed counts the records that the index covers, and lag the bytes of the others.
-	indexed, lag int
+	// squashed counts the first of those, which Squash has made. They hold only values.
+	squashed int
 	// shifting says that what lies under the table can change, so that no deletion is needless.
 	shifting bool
 	// expected is how many keys to make room for at first.
@@ -32,7 +31,7 @@ type table struct {
 	slots []uint64
 	used  int
 	// vacant begins a list of the free entries for each length of key, with an offset plus one.
-	vacant map[int]uint64
+	vacant []uint64
 	order  order
 	// fetched is written only so that the reads of fetch are not compiled away.
 	fetched uint64
@@ -79,12 +78,16 @@ func (e entry) setPlace(p place) {
 	le.PutUint32(e[9:], p[2])
 }
 
+func (e entry) record() int { return int(le.Uint32(e[1:])) }
+
+func (e entry) valueLength() int { return int(le.Uint32(e[9:])) }
+
 func (t *table) value(e entry) []byte {
 	end, length := le.Uint32(e[5:]), le.Uint32(e[9:])
 	if length == 0 {
 		return nil
 	}
-	return t.records[le.Uint32(e[1:])][end-length : end : end]
+	return t.records[e.record()][end-length : end : end]
 }
 
 func (t *table) entry(slot uint64) entry { return t.entries[slot&offsetMask-1:] }
@@ -103,18 +106,20 @@ func (t *table) find(key []byte, tag uint64) int {
 	}
 }
 
-// add takes a well-formed record, which must not change while the table has it.
-func (t *table) add(record []byte) {
-	t.records, t.lag = append(t.records, record), t.lag+len(record)
+// lookUp returns nil if the table has no write of the key.
+func (t *table) lookUp(key []byte) entry {
+	if t.used > 0 {
+		if slot := t.slots[t.find(key, tagOf(key))]; slot != 0 {
+			return t.entry(slot)
+		}
+	}
+	return nil
 }
 
 // get returns a part of one of the records.
 func (t *table) get(key []byte) (value []byte, found bool) {
-	t.index(0)
-	if t.used > 0 {
-		if slot := t.slots[t.find(key, tagOf(key))]; slot != 0 {
-			return t.value(t.entry(slot)), true
-		}
+	if e := t.lookUp(key); e != nil {
+		return t.value(e), true
 	}
 	return nil, false
 }
@@ -129,58 +134,76 @@ func (t *table) reset() {
 	clear(t.slots)
 	clear(t.vacant)
 	t.order = order{}
-	t.records, t.entries, t.indexed, t.lag, t.used = t.records[:0], t.entries[:0], 0, 0, 0
+	t.records, t.entries, t.squashed, t.used = t.records[:0], t.entries[:0], 0, 0
 }
 
+// tableOf indexes records that are not applied yet. Applying them reports any error.
+func tableOf(records [][]byte) *table {
+	t := &table{shifting: true}
+	for _, record := range records {
+		_ = t.add(record)
+	}
+	return t
+}
+
+// copy returns a table that can only be sorted, and that later writes to this one do not change.
+func (t *table) copy() *table {
+	return &table{records: slices.Clone(t.records), entries: slices.Clone(t.entries), used: t.used}
+}
+
+// write is one of a volley's. Its key is from start to end in the volley's keys.
 type write struct {
-	key     []byte
-	tag     uint64
-	place   place
-	created bool
+	tag        uint64
+	start, end uint32
+	place      place
+	created    bool
 }
 
-// index catches up, until no more than lag bytes are left. Writes go in volleys, so that their cache
-// misses overlap.
-func (t *table) index(lag int) {
-	if t.lag <= lag {
-		return
-	}
-	v := volleys.Get().(*volley)
-	defer volleys.Put(v)
-	var key []byte
-	count := 0
-	for ; t.lag > lag; t.indexed++ {
-		r := reader{record: t.records[t.indexed]}
-		for r.next() {
-			w := &v[count]
-			key = append(append(w.key[:0], key[:r.shared]...), r.rest...)
-			*w = write{key, tagOf(key), place{uint32(t.indexed), uint32(r.offset), uint32(len(r.value))}, r.created}
-			count++
-			if count == len(v) {
-				t.land(v[:])
-				count = 0
-			}
-		}
-		t.lag -= len(r.record)
-	}
-	t.land(v[:count])
+// volley is some writes that are indexed together, so that their cache misses overlap.
+type volley struct {
+	writes [32]write
+	keys   []byte
 }
 
-// volley has a buffer for each write's key.
-type volley [32]write
+func (v *volley) key(w *write) []byte { return v.keys[w.start:w.end] }
 
 var volleys = sync.Pool{New: func() any { return new(volley) }}
 
-func (t *table) land(writes []write) {
-	if len(writes) == 0 {
-		return
+// add indexes a record, which must not change while the table has it. Of a malformed one it takes a part.
+func (t *table) add(record []byte) error {
+	v := volleys.Get().(*volley)
+	defer volleys.Put(v)
+	number := uint32(len(t.records))
+	t.records = append(t.records, record)
+	r, keys, last, count := reader{record: record}, v.keys[:0], 0, 0
+	for r.next() {
+		start := len(keys)
+		keys = append(append(keys, keys[last:last+r.shared]...), r.rest()...)
+		v.writes[count] = write{0, uint32(start), uint32(len(keys)), place{number, uint32(r.offset), uint32(r.length)}, r.created}
+		last, count = start, count+1
+		if count == len(v.writes) {
+			v.keys = keys
+			t.land(v, count)
+			keys, last, count = append(keys[:0], keys[last:]...), 0, 0
+		}
 	}
-	if need := t.used + len(writes); 3*need > 2*len(t.slots) {
+	v.keys = keys
+	t.land(v, count)
+	return r.err()
+}
+
+// land indexes the first writes of a volley.
+func (t *table) land(v *volley, count int) {
+	writes := v.writes[:count]
+	if need := t.used + count; 3*need > 2*len(t.slots) {
 		t.grow(max(need, t.expected))
+	}
+	for i := range writes {
+		writes[i].tag = tagOf(v.key(&writes[i]))
 	}
 	t.fetch(writes)
 	for i := range writes {
-		t.set(&writes[i])
+		t.set(v.key(&writes[i]), &writes[i])
 	}
 }
 
@@ -197,10 +220,11 @@ func (t *table) fetch(writes []write) {
 	t.fetched = sum
 }
 
-func (t *table) set(w *write) {
-	i := t.find(w.key, w.tag)
+func (t *table) set(key []byte, w *write) {
+	i := t.find(key, w.tag)
 	if t.slots[i] == 0 {
-		t.slots[i] = w.tag | t.newEntry(w.key, w.created && !t.shifting)
+		// A Backfill can put a row of penalty history under the table that created it.
+		t.slots[i] = w.tag | t.newEntry(key, w.created && !t.shifting && !inHistory(key))
 		t.used++
 	}
 	e := t.entry(t.slots[i])
@@ -213,6 +237,9 @@ func (t *table) set(w *write) {
 
 // newEntry returns an offset plus one.
 func (t *table) newEntry(key []byte, isNew bool) uint64 {
+	for len(t.vacant) <= len(key) {
+		t.vacant = append(t.vacant, 0)
+	}
 	at := t.vacant[len(key)]
 	if at != 0 {
 		t.vacant[len(key)] = le.Uint64(t.entry(at)[1:])
@@ -232,9 +259,6 @@ func (t *table) newEntry(key []byte, isNew bool) uint64 {
 
 // remove empties a slot, and moves up those whose search would otherwise end there.
 func (t *table) remove(hole int) {
-	if t.vacant == nil {
-		t.vacant = map[int]uint64{}
-	}
 	e := t.entry(t.slots[hole])
 	e[0] = free
 	if at := t.slots[hole] & offsetMask; at > uint64(t.order.end) {

@@ -63,6 +63,9 @@ func TestABusyTableReadsAsAMap(t *testing.T) {
 				require.NoError(t, g.Apply(slices.Clone(draft.Seal())))
 				draft.Retire()
 			}
+			if step%3000 == 0 {
+				g.Squash()
+			}
 			switch step + 1 {
 			case 15_000:
 				checkpoint(t, g, "mark")
@@ -105,17 +108,6 @@ func TestKeysSortByAllTheirBytes(t *testing.T) {
 		}
 		require.Equal(t, want[first:], got)
 	}
-}
-
-func TestAGroupThatIsNotReadIndexesOnlyWhatBoundsTheNextRead(t *testing.T) {
-	g, value := new(Group), strings.Repeat("v", 64<<10)
-	for i := range 2 * maxLag / len(value) {
-		require.NoError(t, g.Apply(record(fmt.Sprint(i), value)))
-		require.LessOrEqual(t, g.dirty.lag, maxLag)
-		require.True(t, g.dirty.used == 0 || g.dirty.lag > maxLag/2)
-	}
-	require.Equal(t, value, string(g.Get([]byte("0"))))
-	require.Zero(t, g.dirty.lag)
 }
 
 func TestAGroupCanBeReadWhileItsCheckpointIsSaved(t *testing.T) {
@@ -183,4 +175,61 @@ func BenchmarkCheckpoint(b *testing.B) {
 	for b.Loop() {
 		require.NoError(b, c.Save())
 	}
+}
+
+func TestASquashKeepsOnlyTheLastWrites(t *testing.T) {
+	g, value := new(Group), strings.Repeat("v", 1000)
+	for i := range 1000 {
+		require.NoError(t, g.Apply(record(fmt.Sprint(i%10), fmt.Sprint(value, i))))
+	}
+	before := g.Get([]byte("3"))
+	require.Less(t, g.Squash(), 11*len(value))
+	require.Len(t, g.dirty.records, 1)
+	require.Equal(t, value+"993", string(before))
+	require.Equal(t, before, g.Get([]byte("3")))
+
+	for i := range 1000 {
+		require.NoError(t, g.Apply(record(fmt.Sprint("once", i), value)))
+	}
+	require.Greater(t, g.Squash(), 1000*len(value))
+	require.Len(t, g.dirty.records, 1001, "a copy would have freed nothing")
+}
+
+func TestASquashLeavesOldValuesUntilHalfAreDead(t *testing.T) {
+	g, value := new(Group), strings.Repeat("v", 1000)
+	overwrite := func(keys int, suffix string) int {
+		for i := range 10 * keys {
+			require.NoError(t, g.Apply(record(fmt.Sprint(i%keys), value[1:]+suffix)))
+		}
+		return g.Squash() / len(value)
+	}
+	require.Equal(t, 100, overwrite(100, "a"))
+	require.Equal(t, 130, overwrite(30, "b"))
+	require.Equal(t, 100, overwrite(60, "c"))
+	require.Equal(t, value[1:]+"c", string(g.Get([]byte("59"))))
+	require.Equal(t, value[1:]+"a", string(g.Get([]byte("60"))))
+}
+
+func TestAPinKeepsItsRowsThroughWritesAndSquashes(t *testing.T) {
+	g, value := new(Group), strings.Repeat("v", 1000)
+	draft := NewDraft(g)
+	apply := func(write func()) {
+		write()
+		require.NoError(t, g.Apply(slices.Clone(draft.Seal())))
+		draft.Retire()
+	}
+	apply(func() { draft.Create([]byte("brief"), []byte("1")) })
+	for range 10 {
+		apply(func() { draft.Put([]byte("busy"), []byte(value)) })
+	}
+	g.Squash()
+	pinned := g.Pin()
+	apply(func() { draft.Delete([]byte("brief")) })
+	apply(func() { draft.Create([]byte("other"), []byte("2")) })
+	g.Squash()
+
+	require.Equal(t, "1", string(pinned.Get([]byte("brief"))))
+	require.Nil(t, pinned.Get([]byte("other")))
+	require.Nil(t, g.Pin().Get([]byte("brief")))
+	require.Nil(t, g.Pin(record("busy", "")).Get([]byte("busy")))
 }

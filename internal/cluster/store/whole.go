@@ -24,7 +24,7 @@ var logStartKey = []byte{'l'}
 // SetLogStart notes that all records from before a segment have been saved. It is durable after the next Sync.
 func (db *DB) SetLogStart(segment uint64) error {
 	return db.write(func(b *pebble.Batch) error {
-		return b.Set(logStartKey, binary.BigEndian.AppendUint64(nil, segment), nil)
+		return db.setMark(b, logStartKey, binary.BigEndian.AppendUint64(nil, segment))
 	})
 }
 
@@ -84,7 +84,7 @@ func (d *Directory) inspectState() (found stateFound, err error) {
 	if errors.Is(err, fs.ErrNotExist) || err == nil && len(names) == 0 {
 		return stateFound{empty: true}, nil
 	}
-	db, err := openDB(d.files, d.State, 1<<20, true)
+	db, err := openDB(d.files, d.State, 1<<20, readOnly)
 	if errors.Is(err, pebble.ErrDBDoesNotExist) {
 		return stateFound{exists: true, empty: true}, nil
 	} else if err != nil {
@@ -99,7 +99,8 @@ func (d *Directory) inspectState() (found stateFound, err error) {
 		if err != nil {
 			return err
 		}
-		found.empty = !keys.First()
+		// The marks come first, so that damage in a table of rows, which a cluster can repair, stops no start.
+		found.empty = !keys.SeekGE([]byte(marksStart)) && !keys.First()
 		return keys.Close()
 	})
 	return found, errors.Join(err, db.Close())

@@ -31,11 +31,9 @@ type Log struct {
 	fs           vfs.FS
 	dir          string
 	segmentBytes int64
-	// shortBy is taken off the size of the current segment.
-	shortBy int64
-	oldest  uint64
-	current atomic.Uint64
-	logged  atomic.Int64
+	oldest       uint64
+	current      atomic.Uint64
+	logged       atomic.Int64
 
 	mu      sync.Mutex
 	waiting batch
@@ -80,7 +78,7 @@ func OpenAfter(fs vfs.FS, dir string, segmentBytes int64, visit func(record []by
 	for _, set := range options {
 		set(l)
 	}
-	if err := l.recover(visit); err != nil {
+	if err := l.read(visit, l.rewriteLast); err != nil {
 		return nil, fmt.Errorf("reading the log: %w", err)
 	}
 	if err := judge(l.position()); err != nil {
@@ -94,6 +92,11 @@ func OpenAfter(fs vfs.FS, dir string, segmentBytes int64, visit func(record []by
 		return nil, fmt.Errorf("writing the log in %s: %w", dir, err)
 	}
 	return l, nil
+}
+
+// Read passes every stored record to visit, as Open does, and writes nothing.
+func Read(fs vfs.FS, dir string, visit func(record []byte) error) error {
+	return (&Log{fs: fs, dir: dir}).read(visit, func(*segment) error { return nil })
 }
 
 func (l *Log) path(number uint64) string {
@@ -175,7 +178,8 @@ func (l *Log) list(suffix string) ([]uint64, error) {
 	return numbers, err
 }
 
-func (l *Log) recover(visit func([]byte) error) error {
+// read replays the segments and, if all are sound, passes each to finish.
+func (l *Log) read(visit func([]byte) error, finish func(*segment) error) error {
 	first, last, err := Extent(l.fs, l.dir)
 	if err != nil {
 		return err
@@ -223,7 +227,7 @@ func (l *Log) recover(visit func([]byte) error) error {
 		return err
 	}
 	for _, s := range segments {
-		if err := l.rewriteLast(s); err != nil {
+		if err := finish(s); err != nil {
 			return err
 		}
 	}
@@ -348,8 +352,7 @@ func (l *Log) Flush() error {
 	if cap(b.frame) <= keptBuffer {
 		l.spare.frame = b.frame[:0]
 	}
-	if l.offset >= l.segmentBytes-l.shortBy {
-		l.shortBy = 0
+	if l.offset >= l.segmentBytes {
 		if err := l.beginSegment(); err != nil {
 			return l.fail(err)
 		}
@@ -383,8 +386,8 @@ func (l *Log) fail(err error) error {
 	return l.failed
 }
 
-// Shorten closes the current segment that many bytes early. It belongs on the goroutine that flushes.
-func (l *Log) Shorten(bytes int64) { l.shortBy = bytes }
+// EndAt changes the size at which a flush closes a segment. It belongs on the goroutine that flushes.
+func (l *Log) EndAt(bytes int64) { l.segmentBytes = bytes }
 
 // Segment returns the number of the segment that is being written.
 func (l *Log) Segment() uint64 { return l.current.Load() }

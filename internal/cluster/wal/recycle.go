@@ -21,7 +21,7 @@ const (
 	// block is the unit of a recycled segment, so no write touches a sector that has been flushed. It meets
 	// the alignment that direct writes need on nearly every disk.
 	block       = 4096
-	stagedBytes = 256 << 10
+	stagedBytes = 1 << 20
 
 	// Only files that are opened in these categories are changed in place: the spare from its start, and a
 	// recycled segment after its header.

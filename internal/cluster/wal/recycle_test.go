@@ -18,7 +18,8 @@ import (
 const third = "/0000000000000003.log"
 
 func rotate(t testing.TB, l *Log) {
-	l.Shorten(l.segmentBytes)
+	defer l.EndAt(l.segmentBytes)
+	l.EndAt(0)
 	require.NoError(t, l.Flush())
 	require.NoError(t, l.DropBefore(l.Segment()))
 }

@@ -36,6 +36,7 @@ func (s systemFS) OpenReadWrite(name string, category vfs.DiskWriteCategory, opt
 // durableWriter is an aio.Writer, except in tests.
 type durableWriter interface {
 	WriteDurably(fd uintptr, p []byte, offset int64) (int, error)
+	Extend(fd uintptr, from, to int64) error
 	Close() error
 }
 
@@ -46,7 +47,10 @@ type asyncFile struct {
 	vfs.File
 	name   string
 	writer durableWriter
-	size   int64
+	// size is how much of the file has been written, if only with zeros.
+	size int64
+	// padded is where a frame that passes that is put in front of more zeros.
+	padded []byte
 	// synced says that there has been no ordinary write since the last sync.
 	synced bool
 }
@@ -59,10 +63,16 @@ func (f *asyncFile) Write(p []byte) (int, error) {
 func (f *asyncFile) WriteAt(p []byte, offset int64) (int, error) {
 	end := offset + int64(len(p))
 	// Each durable write flushes the device. So a frame that comes in several pieces is written in the ordinary way, and synced once.
-	if f.synced && len(p) < stagedBytes && end <= f.size {
-		switch n, err := f.writer.WriteDurably(f.Fd(), p, offset); {
-		case err == nil && n == len(p):
-			return n, nil
+	// If the file cannot be extended, an ordinary write makes it longer or reports why not.
+	if f.synced && len(p) < stagedBytes && (end <= f.size || f.writer.Extend(f.Fd(), f.size, end+zerosAfter(end)) == nil) {
+		blocks := p
+		if end > f.size {
+			blocks = f.pad(p, zerosAfter(end))
+		}
+		switch n, err := f.writer.WriteDurably(f.Fd(), blocks, offset); {
+		case err == nil && n == len(blocks):
+			f.size = max(f.size, offset+int64(n))
+			return len(p), nil
 		case err != nil && !errors.Is(err, aio.ErrRefused):
 			return 0, &fs.PathError{Op: "write", Path: f.name, Err: err}
 		}
@@ -80,9 +90,21 @@ const mostZeros = 1 << 20
 
 var zeros = sync.OnceValue(func() []byte { return alignedBuffer(mostZeros) })
 
-// growFrom writes zeros ahead of the log, because only a write over existing blocks can be asynchronous.
+// zerosAfter is how far the file is written ahead of a log that ends there. A flush over written blocks needs no
+// commit of the file system's journal.
+func zerosAfter(end int64) int64 { return min(end, mostZeros) }
+
+func (f *asyncFile) pad(p []byte, zeros int64) []byte {
+	if f.padded == nil {
+		f.padded = alignedBuffer(stagedBytes + mostZeros)
+	}
+	blocks := f.padded[:len(p)+int(zeros)]
+	clear(blocks[copy(blocks, p):])
+	return blocks
+}
+
 func (f *asyncFile) growFrom(end int64) error {
-	n, err := f.File.WriteAt(zeros()[:min(end, mostZeros)], end)
+	n, err := f.File.WriteAt(zeros()[:zerosAfter(end)], end)
 	f.size = end + int64(n)
 	return err
 }

@@ -18,6 +18,8 @@ type fakeKernel struct {
 	*vfs.MemFS
 	segment vfs.File
 	outcome func(size int) (int, error)
+	// full, if set, says whether to refuse to extend the segment.
+	full func() bool
 	// unsynced says that the segment has had an ordinary write since its last sync.
 	unsynced bool
 	syncs    int
@@ -49,9 +51,23 @@ func (f fakeSegment) SyncData() error {
 }
 
 func (k *fakeKernel) WriteDurably(_ uintptr, p []byte, offset int64) (int, error) {
+	if info, err := k.segment.Stat(); err != nil || offset+int64(len(p)) > info.Size() {
+		return 0, errors.Join(err, errors.New("an asynchronous write beyond the end of the file"))
+	}
 	n, failure := k.outcome(len(p))
 	_, err := k.segment.WriteAt(p[:n], offset)
 	return n, errors.Join(failure, err)
+}
+
+func (k *fakeKernel) Extend(_ uintptr, _, to int64) error {
+	if k.full != nil && k.full() {
+		return syscall.ENOSPC
+	}
+	info, err := k.segment.Stat()
+	if err == nil && info.Size() < to {
+		_, err = k.segment.WriteAt(make([]byte, to-info.Size()), info.Size())
+	}
+	return err
 }
 
 func (*fakeKernel) Close() error { return nil }
@@ -79,6 +95,7 @@ func TestWhatTheKernelRefusesIsWrittenAndSynced(t *testing.T) {
 		}
 		return size, nil
 	})
+	k.full = func() bool { return random.IntN(3) == 0 }
 	var want []string
 	for i := range 100 {
 		want = append(want, fmt.Sprintf("%0*d", 1+random.IntN(3*stagedBytes)>>random.IntN(8), i))
@@ -91,11 +108,14 @@ func TestWhatTheKernelRefusesIsWrittenAndSynced(t *testing.T) {
 }
 
 func TestFewFlushesOfANewSegmentBlock(t *testing.T) {
-	l, k := onFakeKernel(t, func(size int) (int, error) { return size, nil })
-	for range 1000 {
-		require.NoError(t, commit(l, "record"))
+	for extends, most := range map[bool]int{true: 1, false: 14} {
+		l, k := onFakeKernel(t, func(size int) (int, error) { return size, nil })
+		k.full = func() bool { return !extends }
+		for range 1000 {
+			require.NoError(t, commit(l, "record"))
+		}
+		require.LessOrEqual(t, k.syncs, most)
 	}
-	require.Less(t, k.syncs, 15)
 }
 
 func TestAFailedAsynchronousWriteIsFinal(t *testing.T) {

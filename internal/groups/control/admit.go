@@ -2,7 +2,7 @@ package control
 
 import (
 	"harborlane.example/spliced/internal/chain"
-	"harborlane.example/spliced/internal/op"
+	"harborlane.example/spliced/internal/contract/op"
 )
 
 // begun reports whether a request's key is at work or done.
@@ -23,10 +23,10 @@ func (c *control) checkRead(request any) *op.Error {
 	switch request.(type) {
 	case *op.Open, *op.Withdraw:
 		if c.wallet.Seeking() && !c.begun(request) {
-			return op.Errorf(op.Unavailable, "the wallet is asking the mempool which of its coins were spent after its backup")
+			return op.Errorf(op.Unavailable, "the wallet is asking the mempool which of its coins are spent")
 		}
-		blind := c.blocks.Blind()
-		if blind != "" && (c.Birth != 0 || chain.Present(c.Chain, c.env.Now())-c.blocks.Height() >= chain.FinalDepth) && !c.begun(request) {
+		blind := c.blocks.ChainUnsynced()
+		if blind != "" && (c.FromSeed || chain.Present(c.Chain, c.env.Now())-c.blocks.Height() >= chain.FinalDepth) && !c.begun(request) {
 			return op.Errorf(op.Unavailable, "the wallet cannot tell which of its coins are unspent: %s", blind)
 		}
 	}

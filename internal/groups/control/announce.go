@@ -1,10 +1,10 @@
 package control
 
 import (
-	"harborlane.example/spliced/internal/codec"
-	"harborlane.example/spliced/internal/groups/keyspace"
-	"harborlane.example/spliced/internal/groups/letters"
-	"harborlane.example/spliced/internal/lnwire"
+	"harborlane.example/spliced/internal/base/codec"
+	"harborlane.example/spliced/internal/bolt/lnwire"
+	"harborlane.example/spliced/internal/contract/keyspace"
+	"harborlane.example/spliced/internal/protocol/letters"
 )
 
 // announceNode signs a new node_announcement if the node no longer matches the last, or anew is set. It runs at a leader's

@@ -9,16 +9,16 @@ import (
 	"github.com/btcsuite/btcd/chainhash/v2"
 	"github.com/btcsuite/btcd/wire/v2"
 
-	"harborlane.example/spliced/internal/bolt3"
+	"harborlane.example/spliced/internal/base/ln"
+	"harborlane.example/spliced/internal/bolt/bolt3"
+	"harborlane.example/spliced/internal/bolt/lnwire"
 	"harborlane.example/spliced/internal/chain/chaintest"
-	"harborlane.example/spliced/internal/curve"
+	"harborlane.example/spliced/internal/contract/group/grouptest"
+	"harborlane.example/spliced/internal/contract/op"
+	"harborlane.example/spliced/internal/crypto/curve"
 	"harborlane.example/spliced/internal/groups/control"
-	"harborlane.example/spliced/internal/groups/group/grouptest"
 	"harborlane.example/spliced/internal/lab/rig"
-	"harborlane.example/spliced/internal/ln"
-	"harborlane.example/spliced/internal/lnwire"
-	"harborlane.example/spliced/internal/op"
-	"harborlane.example/spliced/internal/wallet"
+	"harborlane.example/spliced/internal/protocol/wallet"
 )
 
 const (

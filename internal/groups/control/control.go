@@ -10,29 +10,29 @@ import (
 	"github.com/btcsuite/btcd/chainhash/v2"
 	"github.com/btcsuite/btcd/wire/v2"
 
+	"harborlane.example/spliced/internal/base/format"
+	"harborlane.example/spliced/internal/base/ln"
+	"harborlane.example/spliced/internal/bolt/keys"
+	"harborlane.example/spliced/internal/bolt/lnwire"
 	"harborlane.example/spliced/internal/chain"
-	"harborlane.example/spliced/internal/format"
-	"harborlane.example/spliced/internal/groups/blockcursor"
-	"harborlane.example/spliced/internal/groups/feed"
-	"harborlane.example/spliced/internal/groups/group"
-	"harborlane.example/spliced/internal/groups/halt"
-	"harborlane.example/spliced/internal/groups/letters"
-	"harborlane.example/spliced/internal/groups/mail"
-	"harborlane.example/spliced/internal/groups/move"
-	"harborlane.example/spliced/internal/groups/refusal"
-	"harborlane.example/spliced/internal/groups/slot"
-	"harborlane.example/spliced/internal/groups/tokens"
-	"harborlane.example/spliced/internal/groups/upgrade"
-	"harborlane.example/spliced/internal/groups/webhooks"
-	"harborlane.example/spliced/internal/keys"
-	"harborlane.example/spliced/internal/ln"
-	"harborlane.example/spliced/internal/lnwire"
-	"harborlane.example/spliced/internal/migrate"
-	"harborlane.example/spliced/internal/op"
-	"harborlane.example/spliced/internal/recovery"
-	"harborlane.example/spliced/internal/risk"
-	"harborlane.example/spliced/internal/settlement"
-	"harborlane.example/spliced/internal/wallet"
+	"harborlane.example/spliced/internal/contract/group"
+	"harborlane.example/spliced/internal/contract/migrate"
+	"harborlane.example/spliced/internal/contract/op"
+	"harborlane.example/spliced/internal/contract/slot"
+	"harborlane.example/spliced/internal/groupkit/blockcursor"
+	"harborlane.example/spliced/internal/groupkit/feed"
+	"harborlane.example/spliced/internal/groupkit/halt"
+	"harborlane.example/spliced/internal/groupkit/mail"
+	"harborlane.example/spliced/internal/groupkit/move"
+	"harborlane.example/spliced/internal/groupkit/refusal"
+	"harborlane.example/spliced/internal/groupkit/upgrade"
+	"harborlane.example/spliced/internal/groups/control/tokens"
+	"harborlane.example/spliced/internal/groups/control/webhooks"
+	"harborlane.example/spliced/internal/money/recovery"
+	"harborlane.example/spliced/internal/money/risk"
+	"harborlane.example/spliced/internal/protocol/letters"
+	"harborlane.example/spliced/internal/protocol/settlement"
+	"harborlane.example/spliced/internal/protocol/wallet"
 )
 
 // DefaultMaxMembers is how many channels a settlement holds unless configured otherwise.
@@ -119,19 +119,20 @@ func Start(cfg Config) group.Start {
 			hasRun = true
 			return false
 		})
-		c := &control{Config: cfg, env: env, box: mail.Open(env), feed: feed.Open(env), wallet: wallet.Load(env, cfg.Ring, cfg.Chain)}
+		c := &control{Config: cfg, env: env, box: mail.Open(env), wallet: wallet.Load(env, cfg.Ring, cfg.Chain)}
 		c.moves = move.OpenPlanner(move.Node{Config: cfg.Moves, Shards: cfg.Shards, Hub: cfg.Coordinator, Log: cfg.Log}, env, c.box)
 		c.slots = c.moves.Directory()
 		c.refusals = refusal.Open(env, cfg.Clock)
 		c.trust = halt.Open(env, cfg.Disk, cfg.Log)
 		c.blocks = blockcursor.Open(env, cfg.Chain, cfg.Birth)
+		c.feed = feed.Open(c.blocks.Dated())
 		c.blocks.Glances, c.wallet.Stale = cfg.Glances, c.blocks.Stale
 		c.wallet.Log, c.wallet.AnchorReserve, c.wallet.Feed = cfg.Log, cfg.AnchorReserve, c.feed
 		c.wallet.Pool, c.wallet.Decided = cfg.Pool, c.decided
 		c.wallet.Gap, c.wallet.Restored = cfg.Gap, cfg.Birth != 0 || hasRun
-		c.wallet.FromSeed, c.wallet.OnlySeed, c.wallet.History = cfg.Birth != 0, cfg.FromSeed, &c.trust.History
+		c.wallet.FromSeed, c.wallet.MayBeCopy, c.wallet.History = cfg.FromSeed, cfg.Birth != 0 && !cfg.FromSeed, &c.trust.History
 		c.wallet.Resume(c.blocks.Height())
-		if c.wallet.FromSeed && !hasRun {
+		if cfg.Birth != 0 && !hasRun {
 			c.wallet.LostRecords()
 		}
 		if !c.wallet.Seeking() && (c.trust.Halted || env.Overrides() > 0) {
@@ -143,9 +144,9 @@ func Start(cfg Config) group.Start {
 			Owner:  func(alias ln.ShortID) string { return channelOwner(alias, false) },
 			Height: c.blocks.Height, Unpriced: c.blocks.Unpriced, Feed: c.feed, Observer: cfg.Observer, Log: cfg.Log,
 		})
-		c.tokens = tokens.Open(env, c.wallet)
+		c.tokens = tokens.Open(c.blocks.Dated(), c.wallet)
 		c.wallet.Bumped = c.tokens.ChargeBump
-		c.webhooks = webhooks.Open(env, c.AssignWebhooks)
+		c.webhooks = webhooks.Open(c.blocks.Dated(), c.AssignWebhooks)
 		if c.trust.RolledBack {
 			c.wallet.RolledBack()
 			c.webhooks.Restored()
@@ -169,6 +170,7 @@ func (c *control) provedStale() {
 	c.wallet.LostRecords()
 	c.coordinator.RolledBack()
 	c.tokens.RevokeAll()
+	c.endHistory()
 	c.webhooks.LostEvents()
 }
 
@@ -215,6 +217,9 @@ func (c *control) handle(event any) {
 		c.announceNode(false)
 		c.wallet.Lender.CutForCloses()
 		c.tellReserve(e.Height)
+		if e.Height >= c.blocks.Tip() {
+			c.shrinkCloseFees()
+		}
 		if inWallet {
 			c.tellSpends(e.Height)
 		}
@@ -252,6 +257,9 @@ func (c *control) call(call *group.Call) {
 		c.trust.Lift()
 		call.Reply(&op.Recovery{})
 		return
+	case *op.GetHistoryID:
+		call.Reply(c.historyID())
+		return
 	case *op.GetRecovery:
 		call.Reply(&op.Recovery{Halted: c.trust.Halted})
 		return
@@ -284,7 +292,8 @@ func (c *control) letter(from group.Index, body any) {
 	case *letters.OpenChannel:
 		c.openFor(m)
 	case *letters.CloseCost:
-		c.wallet.NoteCloseCost(m.Slots, m.Height, m.Amount)
+		c.wallet.NoteCloseCost(m.Slots, m.Height, m.Amount, m.Timeouts)
+		c.shrinkCloseFees()
 	case *letters.CoinTaken:
 		c.coinTaken(m)
 	case *letters.OldIDs:
@@ -298,6 +307,8 @@ func (c *control) letter(from group.Index, body any) {
 		for _, shard := range c.slots.Owners() {
 			c.tellGroup(shard, m)
 		}
+	case *letters.Overridden:
+		c.endHistory()
 	case *letters.Unpaid:
 		c.hearUnpaid(m)
 	case *letters.LeaseReport:
@@ -321,6 +332,8 @@ func (c *control) letter(from group.Index, body any) {
 		if m.Declined {
 			c.wallet.DeclineSwapIn()
 		}
+	case *letters.SpliceOut:
+		c.wallet.NoteSpliceOut(wallet.SpliceOut(*m))
 	case *letters.Lapse:
 		c.wallet.Lapsed(m.Owner, m.Until)
 	case *letters.Publish:
@@ -335,6 +348,8 @@ func (c *control) letter(from group.Index, body any) {
 		}
 	case *letters.Waiting:
 		c.coordinator.Waiting(from, m.Count)
+	case *letters.SwapInAnswer:
+		c.takeSwapInAnswer(m)
 	case *letters.CheckFunds:
 		c.checkFunds(m)
 	case *letters.SettleNow:

@@ -7,12 +7,12 @@ import (
 	"github.com/btcsuite/btcd/wire/v2"
 	"github.com/stretchr/testify/require"
 
+	"harborlane.example/spliced/internal/bolt/keys"
+	"harborlane.example/spliced/internal/contract/group"
+	"harborlane.example/spliced/internal/contract/group/grouptest"
+	"harborlane.example/spliced/internal/contract/op"
 	"harborlane.example/spliced/internal/groups/control"
-	"harborlane.example/spliced/internal/groups/group"
-	"harborlane.example/spliced/internal/groups/group/grouptest"
-	"harborlane.example/spliced/internal/keys"
 	"harborlane.example/spliced/internal/lab/simchain"
-	"harborlane.example/spliced/internal/op"
 )
 
 func TestACopyFromBeforeTheFirstAddressFindsEveryDeposit(t *testing.T) {

@@ -8,14 +8,14 @@ import (
 	"github.com/btcsuite/btcd/chainhash/v2"
 	"github.com/btcsuite/btcd/wire/v2"
 
-	"harborlane.example/spliced/internal/codec"
-	"harborlane.example/spliced/internal/groups/group"
-	"harborlane.example/spliced/internal/groups/keyspace"
-	"harborlane.example/spliced/internal/groups/letters"
-	"harborlane.example/spliced/internal/ln"
-	"harborlane.example/spliced/internal/lsps"
-	"harborlane.example/spliced/internal/op"
-	"harborlane.example/spliced/internal/wallet"
+	"harborlane.example/spliced/internal/base/codec"
+	"harborlane.example/spliced/internal/base/ln"
+	"harborlane.example/spliced/internal/bolt/lsps"
+	"harborlane.example/spliced/internal/contract/group"
+	"harborlane.example/spliced/internal/contract/keyspace"
+	"harborlane.example/spliced/internal/contract/op"
+	"harborlane.example/spliced/internal/protocol/letters"
+	"harborlane.example/spliced/internal/protocol/wallet"
 )
 
 const (
@@ -135,7 +135,7 @@ func (c *control) batch() (batch []*open) {
 	first := slices.MaxFunc(ready, func(a, b *open) int { return cmp.Compare(a.signed, b.signed) })
 	outputs := 0
 	for _, o := range ready {
-		if o.signed == first.signed && o.Request.FeeRate == first.Request.FeeRate && (o == first || outputs+len(o.outputs) <= maxOutputs) {
+		if o.signed == first.signed && o.swapIn == first.swapIn && o.Request.FeeRate == first.Request.FeeRate && (o == first || outputs+len(o.outputs) <= maxOutputs) {
 			batch, outputs = append(batch, o), outputs+len(o.outputs)
 		}
 	}
@@ -163,7 +163,7 @@ func (c *control) fund(batch []*open) {
 	}
 	owner := c.freeOwner()
 	restore := c.wallet.Lift(debtsOf(batch))
-	tx, coins, fee, err := c.wallet.Build(owner, slices.Concat(outputs, marks), wallet.Terms{Rate: rate, FeeLimit: share * ln.Sat(len(outputs)), MaxCoins: coinsPaidFor(batch, rate), Owed: owed})
+	tx, coins, fee, err := c.wallet.Build(owner, slices.Concat(outputs, marks), wallet.Terms{Rate: rate, FeeLimit: share * ln.Sat(len(outputs)), MaxCoins: coinsPaidFor(batch, rate), Owed: owed, SwapIn: batch[0].swapIn})
 	restore()
 	switch {
 	case err == nil:

@@ -8,11 +8,11 @@ import (
 	"github.com/btcsuite/btcd/wire/v2"
 	"github.com/stretchr/testify/require"
 
+	"harborlane.example/spliced/internal/base/codec"
+	"harborlane.example/spliced/internal/base/ln"
 	"harborlane.example/spliced/internal/chain/chaintest"
-	"harborlane.example/spliced/internal/codec"
+	"harborlane.example/spliced/internal/contract/op"
 	"harborlane.example/spliced/internal/lab/rig"
-	"harborlane.example/spliced/internal/ln"
-	"harborlane.example/spliced/internal/op"
 )
 
 func TestTransactionsAreListedInPages(t *testing.T) {

@@ -7,8 +7,8 @@ import (
 	"github.com/btcsuite/btcd/wire/v2"
 	"github.com/stretchr/testify/require"
 
-	"harborlane.example/spliced/internal/op"
-	"harborlane.example/spliced/internal/wallet"
+	"harborlane.example/spliced/internal/contract/op"
+	"harborlane.example/spliced/internal/protocol/wallet"
 )
 
 func TestABatchHasItsRepaymentsFirstAndOnlyAsManyAsItCanName(t *testing.T) {

@@ -10,13 +10,13 @@ import (
 
 	"github.com/btcsuite/btcd/wire/v2"
 
-	"harborlane.example/spliced/internal/codec"
-	"harborlane.example/spliced/internal/groups/group"
-	"harborlane.example/spliced/internal/groups/keyspace"
-	"harborlane.example/spliced/internal/groups/letters"
-	"harborlane.example/spliced/internal/groups/slot"
-	"harborlane.example/spliced/internal/ln"
-	"harborlane.example/spliced/internal/op"
+	"harborlane.example/spliced/internal/base/codec"
+	"harborlane.example/spliced/internal/base/ln"
+	"harborlane.example/spliced/internal/contract/group"
+	"harborlane.example/spliced/internal/contract/keyspace"
+	"harborlane.example/spliced/internal/contract/op"
+	"harborlane.example/spliced/internal/contract/slot"
+	"harborlane.example/spliced/internal/protocol/letters"
 )
 
 const (
@@ -80,6 +80,8 @@ type open struct {
 	crowded bool
 	// signed counts the spoilt transactions that its peers did sign.
 	signed int
+	// swapIn says that nobody has asked for it, and that it spends only deposits to swap-in addresses.
+	swapIn bool
 }
 
 func (r *openRecord) key() []byte {
@@ -234,12 +236,15 @@ func (c *control) failOpen(o *open, err *op.Error) {
 	if o.funding != nil {
 		o.funding.drop(o)
 	}
+	if o.swapIn {
+		c.wallet.SwapInReason = "no channel could be opened: " + err.Message
+	}
 	c.endOpen(o, err, letters.ChannelOpened{Failure: err})
 }
 
 func (c *control) succeed(o *open, opened *op.Opened) {
 	c.env.Delete(o.key())
-	if o.Asker == nil {
+	if o.Asker == nil && !o.swapIn {
 		c.env.Put(openedKey(o.Request.Key), codec.Marshal(opened))
 	}
 	if u := o.sold(); u != nil {

@@ -3,12 +3,12 @@ package control
 import (
 	"time"
 
-	"harborlane.example/spliced/internal/channel/splicing"
-	"harborlane.example/spliced/internal/groups/letters"
-	"harborlane.example/spliced/internal/ln"
-	"harborlane.example/spliced/internal/op"
-	"harborlane.example/spliced/internal/splice"
-	"harborlane.example/spliced/internal/wallet"
+	"harborlane.example/spliced/internal/base/ln"
+	"harborlane.example/spliced/internal/contract/op"
+	"harborlane.example/spliced/internal/protocol/channel/splicing"
+	"harborlane.example/spliced/internal/protocol/letters"
+	"harborlane.example/spliced/internal/protocol/splice"
+	"harborlane.example/spliced/internal/protocol/wallet"
 )
 
 // price plans a splice as its channel would, with the coins that the wallet would give it.

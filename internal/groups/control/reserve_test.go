@@ -5,9 +5,9 @@ import (
 	"testing"
 	"time"
 
+	"harborlane.example/spliced/internal/base/ln"
 	"harborlane.example/spliced/internal/groups/control"
 	"harborlane.example/spliced/internal/lab/rig"
-	"harborlane.example/spliced/internal/ln"
 )
 
 func TestAHubWithAFullPoolMakesItsReserve(t *testing.T) {

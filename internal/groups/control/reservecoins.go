@@ -3,10 +3,10 @@ package control
 import (
 	"slices"
 
-	"harborlane.example/spliced/internal/format"
-	"harborlane.example/spliced/internal/groups/letters"
-	"harborlane.example/spliced/internal/groups/slot"
-	"harborlane.example/spliced/internal/wallet"
+	"harborlane.example/spliced/internal/base/format"
+	"harborlane.example/spliced/internal/contract/slot"
+	"harborlane.example/spliced/internal/protocol/letters"
+	"harborlane.example/spliced/internal/protocol/wallet"
 )
 
 // toldReserve is what this leader has last told the shards of the reserve's coins, and under which map.
@@ -17,7 +17,7 @@ type toldReserve struct {
 
 // tellReserve follows each block.
 func (c *control) tellReserve(height int32) {
-	if !c.Coordinator || c.AnchorReserve == 0 || format.Active() < 8 || height < c.blocks.Tip() {
+	if !c.Coordinator || c.AnchorReserve == 0 || height < c.blocks.Tip() {
 		return
 	}
 	coins, told := c.wallet.ReserveCoins(), &c.toldReserve
@@ -25,8 +25,12 @@ func (c *control) tellReserve(height int32) {
 		return
 	}
 	*told = toldReserve{coins, c.slots.Map}
+	m := &letters.ReserveCoins{Coins: coins}
+	if format.Has(format.ReserveChange) {
+		m.Size = c.wallet.AnchorCoin()
+	}
 	for _, shard := range c.slots.Owners() {
-		c.tellGroup(shard, &letters.ReserveCoins{Coins: coins})
+		c.tellGroup(shard, m)
 	}
 }
 

@@ -3,11 +3,11 @@ package control
 import (
 	"slices"
 
-	"harborlane.example/spliced/internal/codec"
-	"harborlane.example/spliced/internal/groups/group"
-	"harborlane.example/spliced/internal/groups/keyspace"
-	"harborlane.example/spliced/internal/ln"
-	"harborlane.example/spliced/internal/op"
+	"harborlane.example/spliced/internal/base/codec"
+	"harborlane.example/spliced/internal/base/ln"
+	"harborlane.example/spliced/internal/contract/group"
+	"harborlane.example/spliced/internal/contract/keyspace"
+	"harborlane.example/spliced/internal/contract/op"
 )
 
 // The hub pays to open and to close a channel that is never paid for, and a stranger can ask for another as soon as

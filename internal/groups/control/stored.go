@@ -1,9 +1,9 @@
 package control
 
 import (
-	"harborlane.example/spliced/internal/groups/keyspace"
-	"harborlane.example/spliced/internal/groups/letters"
-	"harborlane.example/spliced/internal/op"
+	"harborlane.example/spliced/internal/contract/keyspace"
+	"harborlane.example/spliced/internal/contract/op"
+	"harborlane.example/spliced/internal/protocol/letters"
 )
 
 func init() {

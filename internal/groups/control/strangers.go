@@ -3,22 +3,25 @@ package control
 import (
 	"slices"
 
-	"harborlane.example/spliced/internal/codec"
-	"harborlane.example/spliced/internal/groups/group"
-	"harborlane.example/spliced/internal/groups/keyspace"
-	"harborlane.example/spliced/internal/groups/letters"
-	"harborlane.example/spliced/internal/groups/mail"
-	"harborlane.example/spliced/internal/groups/slot"
-	"harborlane.example/spliced/internal/ln"
-	"harborlane.example/spliced/internal/risk"
+	"harborlane.example/spliced/internal/base/codec"
+	"harborlane.example/spliced/internal/base/ln"
+	"harborlane.example/spliced/internal/contract/group"
+	"harborlane.example/spliced/internal/contract/keyspace"
+	"harborlane.example/spliced/internal/contract/slot"
+	"harborlane.example/spliced/internal/groupkit/mail"
+	"harborlane.example/spliced/internal/money/risk"
+	"harborlane.example/spliced/internal/protocol/letters"
 )
 
 func init() {
 	keyspace.Declare(keyspace.StrangerPool, new(risk.Pool))
 	keyspace.Declare(keyspace.PayeePool, new(risk.Pool))
+	keyspace.Declare(keyspace.CloseFeePool, new(risk.Pool))
 }
 
-var poolKeys = [risk.Classes][]byte{risk.Plain: []byte(keyspace.StrangerPool), risk.Windowed: []byte(keyspace.PayeePool)}
+var poolKeys = [risk.Classes][]byte{
+	risk.Plain: []byte(keyspace.StrangerPool), risk.Windowed: []byte(keyspace.PayeePool), risk.CloseFees: []byte(keyspace.CloseFeePool),
+}
 
 // lender shares one limit on strangers out among the shards. A node that has no such peers never uses it.
 type lender struct {
@@ -30,7 +33,24 @@ type lender struct {
 }
 
 func (c *control) lender(class risk.Class) lender {
-	return lender{c.env, c.box, c.slots, class, c.Strangers.Most(class)}
+	limit := c.Strangers.Most(class)
+	if class == risk.CloseFees {
+		limit = c.wallet.CloseCover()
+	}
+	return lender{c.env, c.box, c.slots, class, limit}
+}
+
+// shrinkCloseFees follows each block and each report of a shard's close costs, since those can lower the wallet's cover.
+func (c *control) shrinkCloseFees() {
+	key := poolKeys[risk.CloseFees]
+	stored := c.env.Get(key)
+	if stored == nil {
+		return
+	}
+	l, pool := c.lender(risk.CloseFees), codec.Stored[risk.Pool](stored)
+	if pool.Shrink(l.limit, l) {
+		c.env.Put(key, codec.Marshal(pool))
+	}
 }
 
 // hear passes over a report from the other side of a move, which would count the moved HTLCs twice or not at all.

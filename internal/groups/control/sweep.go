@@ -3,13 +3,12 @@ package control
 import (
 	"cmp"
 
-	"harborlane.example/spliced/internal/bolt3"
-	"harborlane.example/spliced/internal/channel/splicing"
-	"harborlane.example/spliced/internal/groups/group"
-	"harborlane.example/spliced/internal/groups/letters"
-	"harborlane.example/spliced/internal/op"
-	"harborlane.example/spliced/internal/splice"
-	"harborlane.example/spliced/internal/wallet"
+	"harborlane.example/spliced/internal/base/ln"
+	"harborlane.example/spliced/internal/bolt/bolt3"
+	"harborlane.example/spliced/internal/contract/op"
+	"harborlane.example/spliced/internal/protocol/channel/splicing"
+	"harborlane.example/spliced/internal/protocol/splice"
+	"harborlane.example/spliced/internal/protocol/wallet"
 )
 
 // This file sizes the requests that move whole coins into a channel. See journal/deposits.md.
@@ -17,19 +16,6 @@ import (
 func errNothingToSweep(field string) *op.Error {
 	return &op.Error{Code: op.InsufficientFunds, Field: field, Message: "the wallet's spendable coins leave nothing after the fee and what it keeps for fee bumps"}
 }
-
-// offerSwapIn runs once for each tip that the wallet reaches.
-func (c *control) offerSwapIn() {
-	if !c.takesSwapIns() || c.swapInAt == c.blocks.Height() || c.blocks.Behind() || c.blocks.Unpriced() || c.blocks.Stale() != "" || c.trust.Halted {
-		return
-	}
-	c.swapInAt = c.blocks.Height()
-	if sweep, newest := c.wallet.SwapIn(); sweep.Total > 0 {
-		c.tellGroup(group.Shard(0), &letters.SwapIn{Sweep: sweep, Newest: newest})
-	}
-}
-
-func (c *control) takesSwapIns() bool { return !c.Coordinator && c.Shards == 1 }
 
 // priceEverything quotes a splice-in of the whole wallet.
 func (c *control) priceEverything(r op.PriceSplice) any {
@@ -56,10 +42,15 @@ func (c *control) sizeOpen(r op.Open) (op.Open, *op.Error) {
 	if err != nil {
 		return r, err
 	}
-	channel.Capacity = sweep.Total - rate.Fee(bolt3.TxBaseWeight+2*bolt3.FundingOutputWeight+wallet.InputsWeight(len(sweep.Coins)))
+	channel.Capacity = sweep.Total - fundingFee(rate, len(sweep.Coins))
 	if channel.Capacity.Msat() <= channel.Push {
 		return r, errNothingToSweep("channels[0].capacity_sat")
 	}
 	r.Channels = []op.NewChannel{channel}
 	return r, nil
+}
+
+// fundingFee is that of a transaction with one channel and change.
+func fundingFee(rate ln.FeeRate, coins int) ln.Sat {
+	return rate.Fee(bolt3.TxBaseWeight + 2*bolt3.FundingOutputWeight + wallet.InputsWeight(coins))
 }

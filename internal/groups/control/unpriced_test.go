@@ -5,8 +5,8 @@ import (
 	"time"
 
 	"harborlane.example/spliced/internal/chain/chaintest"
+	"harborlane.example/spliced/internal/contract/op"
 	"harborlane.example/spliced/internal/lab/rig"
-	"harborlane.example/spliced/internal/op"
 )
 
 func TestAnOldRateIsNotTheMarkets(t *testing.T) {

@@ -3,9 +3,8 @@ package control_test
 import (
 	"testing"
 
-	"harborlane.example/spliced/internal/format"
+	"harborlane.example/spliced/internal/contract/op"
 	"harborlane.example/spliced/internal/lab/rig"
-	"harborlane.example/spliced/internal/op"
 )
 
 func TestARestoreFreesTheWebhooksThatNoRotationHadStopped(t *testing.T) {
@@ -23,16 +22,13 @@ func TestARestoreFreesTheWebhooksThatNoRotationHadStopped(t *testing.T) {
 	w.Must(!hooks[0].Progress.Lost().IsZero() && !hooks[1].Progress.Lost().IsZero(), "both are owed a gap")
 }
 
-func TestARestoreBeforeAnUpgradeIsFinalOwesAGap(t *testing.T) {
-	rig.InOwnProcess(t, func() {
-		format.Activate(7)
-		w, hub, _ := rig.Star(t, 1, 1, rig.Options{})
-		hub.Control().Ask(&op.CreateWebhook{Webhook: op.Webhook{Name: "books", Issuer: 7}})
-		w.Run()
-		hub.RollBack(hub.Backup())
-		w.Heal()
-		hook := hub.Control().Ask(&op.GetWebhooks{}).(*op.Webhooks).Webhooks[0]
-		w.Must(hook.Issuer == 0, "the hub knows that it was restored")
-		w.Must(!hook.Progress.Lost().IsZero(), "a restored hub owes its webhook a gap")
-	})
+func TestARestoreOwesAGap(t *testing.T) {
+	w, hub, _ := rig.Star(t, 1, 1, rig.Options{})
+	hub.Control().Ask(&op.CreateWebhook{Webhook: op.Webhook{Name: "books", Issuer: 7}})
+	w.Run()
+	hub.RollBack(hub.Backup())
+	w.Heal()
+	hook := hub.Control().Ask(&op.GetWebhooks{}).(*op.Webhooks).Webhooks[0]
+	w.Must(hook.Issuer == 0, "the hub knows that it was restored")
+	w.Must(!hook.Progress.Lost().IsZero(), "a restored hub owes its webhook a gap")
 }

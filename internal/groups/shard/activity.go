@@ -3,9 +3,9 @@ package shard
 import (
 	"time"
 
-	"harborlane.example/spliced/internal/htlc"
-	"harborlane.example/spliced/internal/ln"
-	"harborlane.example/spliced/internal/op"
+	"harborlane.example/spliced/internal/base/ln"
+	"harborlane.example/spliced/internal/contract/htlc"
+	"harborlane.example/spliced/internal/contract/op"
 )
 
 // seenWithin is how old a connected peer's stored visit may be before it is written for its own sake.
@@ -19,26 +19,26 @@ func (s activity) saving(e *entry) {
 	if !s.forwards() {
 		return
 	}
-	a, now := &e.Activity, op.Unix(s.shared.Now)
+	a, now := &e.Activity, op.Unix(s.shared.Date())
 	if a.Since == 0 {
 		a.Since = now
 		s.used(e)
 	}
-	if e.remote.link != nil && time.Duration(now-a.LastSeen)*time.Second > seenWithin && s.shared.Now.Sub(s.started) > reconnectTime {
+	if e.remote.link != nil && time.Duration(now-a.LastSeen)*time.Second > seenWithin && s.shared.Date().Sub(s.started) > reconnectTime {
 		a.LastSeen = now
 	}
 }
 
 func (s activity) seen(e *entry) {
 	if s.forwards() {
-		e.Activity.LastSeen = op.Unix(s.shared.Now)
+		e.Activity.LastSeen = op.Unix(s.shared.Date())
 	}
 }
 
 // used notes a settled payment or a locked splice.
 func (s activity) used(e *entry) {
 	if s.forwards() {
-		e.Activity.LastUsed = op.Unix(s.shared.Now)
+		e.Activity.LastUsed = op.Unix(s.shared.Date())
 	}
 	if e.remote.link != nil {
 		s.seen(e)

@@ -6,10 +6,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"harborlane.example/spliced/internal/forwards"
+	"harborlane.example/spliced/internal/base/ln"
+	"harborlane.example/spliced/internal/contract/op"
+	"harborlane.example/spliced/internal/groupkit/forwards"
 	"harborlane.example/spliced/internal/lab/rig"
-	"harborlane.example/spliced/internal/ln"
-	"harborlane.example/spliced/internal/op"
 )
 
 const ticket ln.Msat = 4_321_000
@@ -51,7 +51,7 @@ func TestEachForwardIsRecordedWithItsCause(t *testing.T) {
 	held = alice.Hold(bob, ticket)
 	w.Run()
 	bob.Wire.Cut()
-	bob.Blind()
+	bob.Unsync()
 	w.Advance(time.Minute)
 	recorded(alice.Pay(bob, ticket), alice, bob, ticket, op.PeerOffline)
 	for i := 0; i < 1000 && len(history.Forwards) == 0; i++ {
@@ -126,8 +126,21 @@ func TestIdleChannelsAreListedWithoutLoadingThem(t *testing.T) {
 	require.Positive(t, a.OpenedHeight)
 }
 
+func TestARefundWaitsForAPhoneWhoseChannelIsEvicted(t *testing.T) {
+	w, hub, phones := rig.Star(t, 1, 1, rig.Options{HoldFor: holdFor, EvictAfter: time.Minute})
+	alice := phones[0]
+	alice.Wire.Cut()
+	w.Advance(2 * time.Minute)
+	refund := alice.Far.Pay(alice, ticket)
+	w.Advance(holdFor / 2)
+	require.Equal(t, 1, wakes(hub, alice, op.WakePayment))
+	alice.Wire.Connect()
+	refund.Succeeds()
+}
+
+// The hub holds no payments, so a refund fails at once.
 func TestASleepingPhoneIsWokenForARefundAndForAClose(t *testing.T) {
-	w, hub, phones := rig.Star(t, 1, 1, rig.Options{HoldFor: 20 * time.Second, EvictAfter: time.Minute})
+	w, hub, phones := rig.Star(t, 1, 1, rig.Options{EvictAfter: time.Minute})
 	alice := phones[0]
 	reasons := func() (list []op.WakeReason) {
 		for _, wake := range rig.Events[op.Wake](hub) {

@@ -6,10 +6,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"harborlane.example/spliced/internal/codec"
-	"harborlane.example/spliced/internal/groups/letters"
-	"harborlane.example/spliced/internal/groups/slot"
-	"harborlane.example/spliced/internal/htlcswitch"
+	"harborlane.example/spliced/internal/base/codec"
+	"harborlane.example/spliced/internal/contract/slot"
+	"harborlane.example/spliced/internal/protocol/htlcswitch"
+	"harborlane.example/spliced/internal/protocol/letters"
 )
 
 // A letter without an address would be read by a shard that no longer has what it is about.
@@ -19,8 +19,10 @@ func TestEveryLetterToAShardSaysWhichSlotsItIsFor(t *testing.T) {
 		letter := reflect.New(kind).Interface()
 		switch letter.(type) {
 		case slot.Addressed, slot.Divisible, slot.Broadcast:
-		case letters.ToShard, htlcswitch.Letter:
-			forTheGroup = append(forTheGroup, kind.Name())
+		default:
+			if _, ours := letter.(letters.ToShard); ours || htlcswitch.IsLetter(letter) {
+				forTheGroup = append(forTheGroup, kind.Name())
+			}
 		}
 	}
 	require.ElementsMatch(t, []string{"LeaseGrant", "LeaseRecall", "SwapIn", "laneFull", "secondCopy", "void"}, forTheGroup)

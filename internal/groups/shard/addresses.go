@@ -3,9 +3,10 @@ package shard
 import (
 	"slices"
 
-	"harborlane.example/spliced/internal/codec"
-	"harborlane.example/spliced/internal/groups/keyspace"
-	"harborlane.example/spliced/internal/ln"
+	"harborlane.example/spliced/internal/base/codec"
+	"harborlane.example/spliced/internal/base/ln"
+	"harborlane.example/spliced/internal/contract/group"
+	"harborlane.example/spliced/internal/contract/keyspace"
 )
 
 // whereabouts is where a hub last said its machines were. It outlasts a disconnection, so that a phone
@@ -37,7 +38,7 @@ func (s *dialer) learnAddresses(r *remote, told []string) {
 // recallMachine comes before the Dialer is told to keep the peer.
 func (s *dialer) recallMachine(r *remote) {
 	if w := s.whereabouts(r); w != nil && w.Served != "" && s.Recall != nil {
-		s.env.After(func() { s.Recall(r.id, w.Given, w.Served) })
+		s.env.Emit(group.Free{}, func() { s.Recall(r.id, w.Given, w.Served) })
 	}
 }
 
@@ -61,6 +62,6 @@ func (s *dialer) forgetAddresses(r *remote) {
 
 func (s *dialer) passOnAddresses(r *remote, told []string) {
 	if s.Learn != nil {
-		s.env.After(func() { s.Learn(r.id, told) })
+		s.env.Emit(group.Free{}, func() { s.Learn(r.id, told) })
 	}
 }

@@ -3,9 +3,9 @@ package shard_test
 import (
 	"testing"
 
+	"harborlane.example/spliced/internal/bolt/lnwire"
+	"harborlane.example/spliced/internal/contract/op"
 	"harborlane.example/spliced/internal/lab/rig"
-	"harborlane.example/spliced/internal/lnwire"
-	"harborlane.example/spliced/internal/op"
 )
 
 func TestAHubsAddressesAreKeptUntilTheUserGivesOthers(t *testing.T) {

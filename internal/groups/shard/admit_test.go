@@ -4,10 +4,10 @@ import (
 	"testing"
 	"time"
 
+	"harborlane.example/spliced/internal/base/ln"
+	"harborlane.example/spliced/internal/bolt/lnwire"
+	"harborlane.example/spliced/internal/contract/op"
 	"harborlane.example/spliced/internal/lab/rig"
-	"harborlane.example/spliced/internal/ln"
-	"harborlane.example/spliced/internal/lnwire"
-	"harborlane.example/spliced/internal/op"
 )
 
 // overloadedHub has room for two payments in flight.
@@ -52,7 +52,7 @@ func TestAHubThatIsBehindTellsEachPhoneOnce(t *testing.T) {
 	busy, quiet := phones[0], phones[1]
 	lag := func(by time.Duration) {
 		for range 6 * time.Second / by {
-			busy.Out.Slip(&lnwire.Throttle{})
+			busy.Out.Slip(&lnwire.Overload{})
 			busy.Far.Shard().Step()
 			w.Sim.Skip(by)
 		}
@@ -132,35 +132,25 @@ func TestAPaymentThatAsksEndsWhateverBecomesOfTheAnswer(t *testing.T) {
 }
 
 func TestAnHTLCThatDidNotAskWaitsForRoom(t *testing.T) {
-	for name, c := range map[string]struct {
-		rig.Options
-		throttles int
-	}{
-		"standard":  {rig.Options{Features: rig.Standard()}, 0},
-		"version 1": {rig.Options{Features: rig.Plain(), Version: lnwire.Version1}, 2},
-	} {
-		t.Run(name, func(t *testing.T) {
-			h := newOverloadedHub(t)
-			first, second := h.join("first", c.Options), h.join("second", c.Options)
-			free := h.fill()
-			older := first.Hold(h.payee, 1000)
-			h.Advance(300 * time.Millisecond)
-			newer := second.Pay(h.payee, 1000)
-			h.Advance(100 * time.Millisecond)
-			rig.Equal(h.World, "forwards while it is full", sentHTLCs(h.payee.Far), 2)
+	standard := rig.Options{Features: rig.Standard()}
+	h := newOverloadedHub(t)
+	first, second := h.join("first", standard), h.join("second", standard)
+	free := h.fill()
+	older := first.Hold(h.payee, 1000)
+	h.Advance(300 * time.Millisecond)
+	newer := second.Pay(h.payee, 1000)
+	h.Advance(100 * time.Millisecond)
+	rig.Equal(h.World, "forwards while it is full", sentHTLCs(h.payee.Far), 2)
 
-			free()
-			h.Advance(100 * time.Millisecond)
-			h.Must(sentHTLCs(h.payee.Far) == 3 && newer.Answer == nil, "the older goes first")
-			older.Settle()
-			older.Succeeds()
-			newer.Succeeds()
-			rig.Equal(h.World, "times that it is told to stop and go on", len(rig.Sent[*lnwire.Throttle](second.Far.Out)), c.throttles)
-			h.Advance(time.Second)
-			second.Pay(h.payee, 1000).Succeeds()
-			second.Agree(0)
-		})
-	}
+	free()
+	h.Advance(100 * time.Millisecond)
+	h.Must(sentHTLCs(h.payee.Far) == 3 && newer.Answer == nil, "the older goes first")
+	older.Settle()
+	older.Succeeds()
+	newer.Succeeds()
+	h.Advance(time.Second)
+	second.Pay(h.payee, 1000).Succeeds()
+	second.Agree(0)
 }
 
 func TestOlderWorkDoesNotWaitBehindAnUnreadHTLC(t *testing.T) {
@@ -186,11 +176,14 @@ func TestOlderWorkDoesNotWaitBehindAnUnreadHTLC(t *testing.T) {
 }
 
 func TestAGreedyPeerCannotTakeTheOthersShare(t *testing.T) {
-	for name, o := range map[string]rig.Options{"asking": {}, "deaf": {Version: lnwire.Version2}, "standard": {Features: rig.Standard()}} {
+	for name, o := range map[string]rig.Options{"asking": {}, "deaf": {}, "standard": {Features: rig.Standard()}} {
 		t.Run(name, func(t *testing.T) {
 			w, hub, phones := rig.Star(t, 1, 2, rig.Options{Shards: 1, InFlight: 16})
 			modest, payee := phones[0], phones[1]
 			greedy := overloadedHub{World: w, hub: hub}.join("greedy", o)
+			if name == "deaf" {
+				rig.Replace(greedy.Far.Out, func(*lnwire.Overload) []lnwire.Message { return nil })
+			}
 			w.Advance(2 * time.Second)
 
 			var flood []*rig.Payment
@@ -214,17 +207,6 @@ func TestAGreedyPeerCannotTakeTheOthersShare(t *testing.T) {
 			greedy.Agree(0)
 		})
 	}
-}
-
-func TestAPhoneKeepsToTheShareThatAnOlderHubAsksFor(t *testing.T) {
-	w, _, phones := rig.Star(t, 1, 1, rig.Options{})
-	phone := phones[0]
-	phone.Far.Out.Inject(&lnwire.Throttle{Ration: new(lnwire.Ration)})
-	w.Run()
-	phone.Pay(phone.Far, 1000).Fails(op.Busy)
-	w.Advance(10 * time.Second)
-	phone.Pay(phone.Far, 1000).Succeeds()
-	rig.Equal(w, "requests", len(rig.Sent[*lnwire.AdmissionRequest](phone.Out)), 0)
 }
 
 func TestAnAdmittedPaymentDoesNotQueueAgainBehindItsPayersNext(t *testing.T) {

@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"harborlane.example/spliced/internal/groups/group"
+	"harborlane.example/spliced/internal/contract/group"
 )
 
 // agenda finds the channels whose time has come, without a look at the others. A third of a hub's may be on one.

@@ -5,27 +5,16 @@ import (
 	"slices"
 	"time"
 
+	"harborlane.example/spliced/internal/base/ln"
+	"harborlane.example/spliced/internal/bolt/lnwire"
+	"harborlane.example/spliced/internal/contract/htlc"
+	"harborlane.example/spliced/internal/contract/op"
 	"harborlane.example/spliced/internal/groups/shard/admission"
 	"harborlane.example/spliced/internal/groups/shard/service"
-	"harborlane.example/spliced/internal/htlc"
-	"harborlane.example/spliced/internal/ln"
-	"harborlane.example/spliced/internal/lnwire"
-	"harborlane.example/spliced/internal/op"
 )
 
 // longestBackoff bounds the wait that a hub can impose.
 const longestBackoff = admission.LongestRetry
-
-// throttleLasts is how long a throttle message binds.
-const throttleLasts = 10 * time.Second
-
-// overload is what a hub has said of its load on one connection.
-type overload struct {
-	admission.Backoff
-	// A hub from before Version3 cannot be asked. Since throttled, it wants only a share of payments.
-	throttled time.Time
-	share     uint16
-}
 
 // asker is the service that asks an overloaded hub before it sends a payment of ours. The payment is parked meanwhile.
 type asker struct {
@@ -47,19 +36,14 @@ type answer struct {
 func (s *asker) start(r *service.Registry) {
 	service.OnMessage(r, s.told)
 	service.OnMessage(r, s.answered)
-	service.OnMessage(r, s.throttled)
 }
 
 func (s *asker) told(from ln.NodeID, m *lnwire.Overload) {
 	r := s.peers[from]
 	r.overload = nil
 	if m.Active {
-		r.overload = new(overload)
+		r.overload = new(admission.Backoff)
 	}
-}
-
-func (s *asker) throttled(from ln.NodeID, m *lnwire.Throttle) {
-	s.peers[from].overload = &overload{throttled: s.shared.Now, share: m.Share}
 }
 
 func errOverloaded(retryAfter time.Duration) *op.Error {
@@ -82,20 +66,17 @@ func (l *links) Bars(channel ln.ShortID, peer ln.NodeID, age time.Duration) *op.
 	if o == nil {
 		return nil
 	}
-	if now.Sub(o.throttled).Abs() < throttleLasts && l.env.Rand().Uint64()%lnwire.WholeShare >= uint64(o.share) {
-		return errOverloaded(0)
-	}
 	if wait := o.Wait(now, age); wait > 0 {
 		return errOverloaded(wait)
 	}
 	return nil
 }
 
-func (s *asker) mustAsk(r *remote, o *htlc.Offer) bool {
-	return r.overload != nil && r.overload.throttled.IsZero() && !s.granted && !htlc.IsForward(o.Origin)
+func (s *asker) mustAsk(r *remote, o *htlc.Outgoing) bool {
+	return r.overload != nil && !s.granted && !htlc.IsForward(o.Origin)
 }
 
-func (s *asker) ask(e *entry, o htlc.Offer) *op.Error {
+func (s *asker) ask(e *entry, o htlc.Outgoing) *op.Error {
 	parked := s.parking.park(e, o, time.Time{}, maxProbingOnChannel)
 	if !parked {
 		return errOverloaded(0)
@@ -122,7 +103,7 @@ func (s *asker) proceed() {
 		case !a.asking():
 		case a.retryAfter == 0:
 			s.granted = true
-			s.htlcSwitch.Offer(s.parking.unpark(a.parked))
+			s.htlcSwitch.AddHTLC(s.parking.unpark(a.parked))
 			s.granted = false
 		default:
 			s.refuse(a.parked, a.retryAfter)

@@ -3,8 +3,8 @@ package shard
 import (
 	"time"
 
-	"harborlane.example/spliced/internal/ln"
-	"harborlane.example/spliced/internal/lnwire"
+	"harborlane.example/spliced/internal/base/ln"
+	"harborlane.example/spliced/internal/bolt/lnwire"
 )
 
 // An HTLC can be failed only after two commitments, and that is most of what a refused payment costs. So a payer that has met a

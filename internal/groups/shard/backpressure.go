@@ -3,15 +3,12 @@ package shard
 import (
 	"slices"
 
+	"harborlane.example/spliced/internal/bolt/lnwire"
 	"harborlane.example/spliced/internal/groups/shard/admission"
-	"harborlane.example/spliced/internal/lnwire"
 )
 
 // An HTLC that comes without a grant waits for one, unread. Its sender can sign nothing more on that channel
 // meanwhile, so the queue forms at the payers and costs the hub nothing.
-
-// throttledRetryMs is what a peer that has been told to send no payments advises its user.
-const throttledRetryMs = 1000
 
 // newHTLC returns the message if it offers an HTLC, and nil otherwise.
 func newHTLC(message lnwire.Message) *lnwire.UpdateAddHTLC {
@@ -53,7 +50,6 @@ func (s *admitter) hold(r *remote) {
 	default:
 		p.waiting = &admission.Request{Payments: payments, Sent: true}
 		s.request(r, p.waiting)
-		s.throttle(r, s.status.Queueing)
 	}
 }
 
@@ -68,16 +64,4 @@ func (s *admitter) review(r *remote) {
 		s.grant(r, request.Payments)
 		s.resume(r)
 	}
-}
-
-// throttle has a peer that is too old to ask refuse its own further payments, or stop doing so.
-func (s *admitter) throttle(r *remote, on bool) {
-	if on == r.payer.throttled || r.asks() || !r.conn.Init.Has(lnwire.Settlements) {
-		return
-	}
-	m := &lnwire.Throttle{Share: lnwire.WholeShare}
-	if on {
-		m = &lnwire.Throttle{Ration: &lnwire.Ration{RetryAfterMs: throttledRetryMs}}
-	}
-	r.payer.throttled, r.conn.Out = on, append(r.conn.Out, m)
 }

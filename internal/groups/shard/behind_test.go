@@ -5,9 +5,9 @@ import (
 	"testing"
 	"time"
 
+	"harborlane.example/spliced/internal/bolt/lnwire"
+	"harborlane.example/spliced/internal/contract/op"
 	"harborlane.example/spliced/internal/lab/rig"
-	"harborlane.example/spliced/internal/lnwire"
-	"harborlane.example/spliced/internal/op"
 )
 
 func TestAPauseDoesNotWaitBehindOtherPeersMessages(t *testing.T) {
@@ -19,7 +19,7 @@ func TestAPauseDoesNotWaitBehindOtherPeersMessages(t *testing.T) {
 	w.Advance(time.Second)
 
 	// Each sends more than a Step takes, and then something that is answered.
-	flood := append(slices.Repeat([]lnwire.Message{&lnwire.Throttle{Share: lnwire.WholeShare}}, 4000), &lnwire.AskHeight{})
+	flood := append(slices.Repeat([]lnwire.Message{&lnwire.Overload{}}, 4000), &lnwire.AskHeight{})
 	answered := func() (n int) {
 		for _, p := range crowd {
 			n += len(rig.Sent[*lnwire.Height](p.Far.Out))
@@ -54,7 +54,7 @@ func TestAHubWhoseStepsComeLateStillEndsAPauseInTime(t *testing.T) {
 		for began := w.Now(); len(rig.Events[op.Pause](hub)) == 0; w.Run() {
 			w.Must(w.Now().Sub(began) < 10*time.Second, "the pause ends")
 			// The shard always has more to do at once, and its Steps come late.
-			member.Out.Slip(slices.Repeat([]lnwire.Message{&lnwire.Throttle{Share: lnwire.WholeShare}}, 100)...)
+			member.Out.Slip(slices.Repeat([]lnwire.Message{&lnwire.Overload{}}, 100)...)
 			member.Far.Shard().Step()
 			w.Sim.Skip(late - delay/2)
 		}

@@ -4,7 +4,7 @@ import (
 	"github.com/btcsuite/btcd/chainhash/v2"
 
 	"harborlane.example/spliced/internal/chain"
-	"harborlane.example/spliced/internal/channel"
+	"harborlane.example/spliced/internal/protocol/channel"
 )
 
 func (s *shard) block(b *chain.Block) {

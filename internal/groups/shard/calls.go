@@ -1,11 +1,11 @@
 package shard
 
 import (
-	"harborlane.example/spliced/internal/channel/splicing"
-	"harborlane.example/spliced/internal/groups/group"
-	"harborlane.example/spliced/internal/ln"
-	"harborlane.example/spliced/internal/meter"
-	"harborlane.example/spliced/internal/op"
+	"harborlane.example/spliced/internal/base/ln"
+	"harborlane.example/spliced/internal/contract/group"
+	"harborlane.example/spliced/internal/contract/meter"
+	"harborlane.example/spliced/internal/contract/op"
+	"harborlane.example/spliced/internal/protocol/channel/splicing"
 )
 
 // call answers a request from outside the groups.
@@ -16,7 +16,7 @@ func (s *shard) call(call *group.Call) {
 	}
 	halt := s.trust.Check(call.Request, s.begun)
 	if s.trust.Halted {
-		s.htlcSwitch.DoubtKey(call.Request)
+		s.htlcSwitch.Payments.DoubtKey(call.Request)
 	}
 	if halt != nil {
 		call.Reply(halt)
@@ -26,7 +26,10 @@ func (s *shard) call(call *group.Call) {
 		call.Reply(op.ErrChannelForgotten)
 		return
 	}
-	s.htlcSwitch.DoubtRefusal(call.Request)
+	if s.contact.holds(call) {
+		return
+	}
+	s.htlcSwitch.Payments.DoubtRefusal(call.Request)
 	if call = s.refusals.Admit(call, s.begun); call == nil || s.htlcSwitch.Call(call) || s.services.Call(call) || s.feed.Call(call) {
 		return
 	}
@@ -39,6 +42,8 @@ func (s *shard) call(call *group.Call) {
 		call.Reply(&op.Done{})
 	case *meter.Read:
 		call.Reply(s.meter.Read(r, s.env.Now()))
+	case *op.ReadTimeline:
+		call.Reply(s.timeline(r))
 	case *op.Close:
 		s.onChannel(call, r.Channel, func(e *entry) (any, *op.Error) {
 			switch promised := e.Opening.PromisedFor(); {
@@ -48,7 +53,9 @@ func (s *shard) call(call *group.Call) {
 			case promised > 0 && !e.Closing.Wanted:
 				return nil, op.Errorf(op.Conflict, "the peer has bought this channel or holds the payment that buys it, and was promised it for %d more blocks", promised)
 			default:
-				e.Close()
+				if err := e.CloseTo(r.Script); err != nil {
+					return nil, err
+				}
 				s.waker.wakeFor(e, op.Wake{Reason: op.WakeClose})
 			}
 			return e.View(), nil
@@ -105,7 +112,7 @@ func (s *shard) mayHaveSpliced(request any) bool {
 	if e := s.table.Use(r.Channel); answersCalls(e) {
 		return e.Splicer.Forgetful()
 	}
-	return s.htlcSwitch.Forgetful()
+	return s.htlcSwitch.Restore.Forgetful()
 }
 
 func answersCalls(e *entry) bool { return e != nil && e.Stored() && !e.Closed() && !e.Recovers() }
@@ -155,6 +162,7 @@ func (s *shard) endHolds() {
 	s.stopping = true
 	s.parking.close()
 	s.seller.Close()
+	s.mailbox.Drop(func(ln.NodeID) bool { return true }, errMailboxMoved)
 	for _, e := range s.table.Active() {
 		if e.AbandonArrivals() {
 			s.table.Touch(e)

@@ -1,25 +1,31 @@
 package shard
 
 import (
+	"harborlane.example/spliced/internal/base/format"
+	"harborlane.example/spliced/internal/base/ln"
 	"harborlane.example/spliced/internal/chain"
-	"harborlane.example/spliced/internal/channel"
-	"harborlane.example/spliced/internal/format"
-	"harborlane.example/spliced/internal/groups/letters"
-	"harborlane.example/spliced/internal/ln"
+	"harborlane.example/spliced/internal/protocol/channel"
+	"harborlane.example/spliced/internal/protocol/letters"
 )
 
 // closeCosts is the service that tells a hub's wallet what it would cost to close the shard's channels all at once.
 type closeCosts struct{ *host }
 
 func (s closeCosts) block(b *chain.Block) (changed bool) {
-	if !s.Coordinator || !s.KeepsReserve || format.Active() < 8 || b.Height < s.blocks.Tip() {
+	if !s.Coordinator || !s.KeepsReserve || b.Height < s.blocks.Tip() {
 		return false
 	}
-	sum := s.sum()
-	if sum > 0 {
-		s.tell(&letters.CloseCost{Amount: sum, Slots: s.slots.Mine(), Height: b.Height})
+	m := &letters.CloseCost{Amount: s.sum(), Slots: s.slots.Mine(), Height: b.Height}
+	if format.Has(format.CloseFeeLeases) {
+		for _, e := range s.table.Active() {
+			m.Timeouts += channel.ToTimeOut(e.Channel)
+		}
 	}
-	return sum > 0
+	changed = m.Amount+m.Timeouts > 0
+	if changed {
+		s.tell(m)
+	}
+	return changed
 }
 
 func (s closeCosts) sum() (sum ln.Sat) {

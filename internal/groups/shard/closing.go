@@ -4,12 +4,15 @@ import (
 	"context"
 	"log/slog"
 
+	"github.com/btcsuite/btcd/chainhash/v2"
 	"github.com/btcsuite/btcd/wire/v2"
 
+	"harborlane.example/spliced/internal/base/ln"
+	"harborlane.example/spliced/internal/bolt/bolt3"
 	"harborlane.example/spliced/internal/chain"
-	"harborlane.example/spliced/internal/channel/events"
-	"harborlane.example/spliced/internal/ln"
-	"harborlane.example/spliced/internal/onchain"
+	"harborlane.example/spliced/internal/contract/group"
+	"harborlane.example/spliced/internal/protocol/channel/events"
+	"harborlane.example/spliced/internal/protocol/onchain"
 )
 
 // overheard is the event that answers a channel's Peek.
@@ -22,15 +25,33 @@ func (s *shard) broadcastClose(alias ln.ShortID, txs []*wire.MsgTx) {
 	// A deposed leader's commitment may have been revoked since.
 	s.env.Fence()
 	source, log := s.Chain, s.Log
-	s.env.After(func() {
-		for _, tx := range txs {
+	commitments := map[chainhash.Hash]*wire.MsgTx{}
+	for _, tx := range txs {
+		var about any = tx.TxIn
+		if commitment := commitmentBehind(tx, commitments); commitment != nil {
+			about, commitments[tx.TxHash()] = commitment, commitment
+		}
+		s.env.Emit(about, func() {
 			source.Broadcast(tx, func(err error) {
 				if err != nil { // usual, since some of them exclude each other
 					log.Debug("closing transaction refused", "channel", alias, "txid", tx.TxHash(), "error", err)
 				}
 			})
+		})
+	}
+}
+
+// commitmentBehind returns tx if it is a commitment, or the one that it must not overtake. A claim on a mined close has none.
+func commitmentBehind(tx *wire.MsgTx, earlier map[chainhash.Hash]*wire.MsgTx) *wire.MsgTx {
+	if _, isCommitment := bolt3.ObscuredNumber(tx); isCommitment {
+		return tx
+	}
+	for _, in := range tx.TxIn {
+		if commitment := earlier[in.PreviousOutPoint.Hash]; commitment != nil {
+			return commitment
 		}
-	})
+	}
+	return nil
 }
 
 func (s *shard) fundingSpent(e *entry, ev *events.Spent) {
@@ -44,7 +65,7 @@ func (s *shard) fundingSpent(e *entry, ev *events.Spent) {
 	}
 	// Through the gate, because to a deposed leader its successor's splices look like this too.
 	log, facts := s.Log, []any{"channel", e.Alias, "peer", e.Peer, "by", ev.Kind.String(), "txid", ev.TxID}
-	s.env.After(func() { log.Log(context.Background(), level, "channel closed on chain", facts...) })
+	s.env.Emit(group.Free{}, func() { log.Log(context.Background(), level, "channel closed on chain", facts...) })
 }
 
 // checkReorg raises the alarm if a block displaces more than the node's promises allow for.

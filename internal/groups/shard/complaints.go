@@ -4,6 +4,8 @@ import (
 	"time"
 
 	"golang.org/x/time/rate"
+
+	"harborlane.example/spliced/internal/contract/group"
 )
 
 // The lines that peers can cause in a shard's log: so many at once, and then one in each interval.
@@ -37,5 +39,5 @@ func (s *host) complain(r *remote, text string, args ...any) {
 	if c.omitted > 0 {
 		args, c.omitted = append(args, "lines_omitted", c.omitted), 0
 	}
-	s.env.After(func() { s.Log.Warn(text, args...) }) // A leader that has been deposed unawares finds faults that are none.
+	s.env.Emit(group.Free{}, func() { s.Log.Warn(text, args...) }) // A leader that has been deposed unawares finds faults that are none.
 }

@@ -2,26 +2,28 @@ package shard
 
 import (
 	"log/slog"
+	"sync/atomic"
 	"time"
 
 	"github.com/btcsuite/btcd/chaincfg/v2"
 
+	"harborlane.example/spliced/internal/base/ln"
+	"harborlane.example/spliced/internal/bolt/keys"
+	"harborlane.example/spliced/internal/bolt/lnwire"
+	"harborlane.example/spliced/internal/bolt/lsps"
 	"harborlane.example/spliced/internal/chain"
-	"harborlane.example/spliced/internal/channel"
-	"harborlane.example/spliced/internal/groups/move"
+	"harborlane.example/spliced/internal/contract/meter"
+	"harborlane.example/spliced/internal/contract/op"
+	"harborlane.example/spliced/internal/groupkit/move"
+	"harborlane.example/spliced/internal/groupkit/quarantine"
 	"harborlane.example/spliced/internal/groups/shard/admission"
-	"harborlane.example/spliced/internal/keys"
-	"harborlane.example/spliced/internal/ln"
-	"harborlane.example/spliced/internal/lnwire"
-	"harborlane.example/spliced/internal/lsps"
-	"harborlane.example/spliced/internal/meter"
+	"harborlane.example/spliced/internal/money/recovery"
+	"harborlane.example/spliced/internal/money/risk"
+	"harborlane.example/spliced/internal/money/treasury"
 	"harborlane.example/spliced/internal/network/named"
+	"harborlane.example/spliced/internal/network/peer"
 	"harborlane.example/spliced/internal/network/route"
-	"harborlane.example/spliced/internal/op"
-	"harborlane.example/spliced/internal/peer"
-	"harborlane.example/spliced/internal/recovery"
-	"harborlane.example/spliced/internal/risk"
-	"harborlane.example/spliced/internal/treasury"
+	"harborlane.example/spliced/internal/protocol/channel"
 )
 
 // Config is the same for all of a node's shards. Observer and Log may be nil.
@@ -31,6 +33,8 @@ type Config struct {
 	Shards int
 	Chain  chain.Source
 	Dialer peer.Dialer
+	// Tower is nil on a hub, and on a phone that has none.
+	Tower *Tower
 	// Moves is the same as the control group's.
 	Moves move.Config
 	// Prefer, if set, is told which peers are in the middle of a splice.
@@ -50,10 +54,14 @@ type Config struct {
 	// SettleEvery is the period of their timer, if it has one.
 	SettleEvery time.Duration
 	// Disk is what the machine has found out about its data directory.
-	Disk   recovery.Disk
-	Policy ln.Policy
-	// FormerDelta is as for the htlcswitch.
+	Disk recovery.Disk
+	// Vault and Descent are set for a phone that has a vault.
+	Vault   func() recovery.VaultNews
+	Descent recovery.Descent
+	Policy  ln.Policy
+	// FormerDelta and StrictDelta are as for the htlcswitch.
 	FormerDelta uint16
+	StrictDelta bool
 	Accept      channel.Acceptance
 	// Strangers binds only a node that forwards.
 	Strangers risk.Strangers
@@ -68,9 +76,11 @@ type Config struct {
 	Trampoline ln.Policy
 	// Sell, if set, has a hub sell channels and inbound capacity.
 	Sell *lsps.Terms
+	// NewPrices, once it holds some, replaces the fees in Policy, Trampoline and Sell. It may be nil.
+	NewPrices *atomic.Pointer[op.Prices]
 	// Treasury is for a hub.
 	Treasury treasury.Rules
-	// HoldFor is how long a forwarded payment waits for a peer that is offline.
+	// HoldFor is how long a forward, or a hub's own payment, waits for a peer that is offline.
 	HoldFor time.Duration
 	// RenewAfter is the HTLCs after which a node that forwards splices a channel. Zero means DefaultRenewAfter.
 	RenewAfter uint64
@@ -82,6 +92,8 @@ type Config struct {
 	PhoneClaim uint32
 	// ShortOfSpace, if set, says whether to refuse new payments before a disk fills.
 	ShortOfSpace func() bool
+	// ShortOfCPU, if set, says whether to leave out work that only saves time.
+	ShortOfCPU func() bool
 	// DateUnknown, if set, says whether the machines' clocks disagree, so that no invoice may expire.
 	DateUnknown func() bool
 	// AskHeights has the shard check its chain server against its peers.
@@ -106,13 +118,15 @@ type Config struct {
 	Meters *meter.Set
 	// Admission is shared by the shards of one machine. With none, each goes by its own.
 	Admission *admission.Controller
+	// Quarantine, if set, is the one that guards the shard.
+	Quarantine *quarantine.Registry
 	// KeysByPeer has new channels use the payment key of those that are older than the pool. It is for tests.
 	KeysByPeer bool
 	// OldIDs has new aliases and order ids name only the shard, as in format 6. It is for tests.
 	OldIDs bool
 	// Crowded has the shard act as on a machine that is. It is for tests.
 	Crowded bool
-	// EvictAfter is how long an offline peer with idle channels stays in memory. Zero means 30 s. It is for tests.
+	// EvictAfter is how long an offline peer with idle channels stays in memory. It is for tests. Zero leaves that to the evictor.
 	EvictAfter time.Duration
 	// Saved, if set, is shown each channel as soon as it has been saved. It is for tests.
 	Saved func(*channel.Channel)
@@ -121,3 +135,5 @@ type Config struct {
 }
 
 func (c *Config) forwards() bool { return c.Coordinator || c.AlwaysOn && c.KeepsReserve }
+
+func (c *Config) light() bool { return chain.IsLight(c.Chain) }

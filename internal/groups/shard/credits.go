@@ -5,12 +5,11 @@ import (
 
 	"github.com/btcsuite/btcd/chainhash/v2"
 
-	"harborlane.example/spliced/internal/channel"
-	"harborlane.example/spliced/internal/codec"
-	"harborlane.example/spliced/internal/format"
-	"harborlane.example/spliced/internal/groups/slot"
-	"harborlane.example/spliced/internal/ln"
-	"harborlane.example/spliced/internal/lnwire"
+	"harborlane.example/spliced/internal/base/codec"
+	"harborlane.example/spliced/internal/base/ln"
+	"harborlane.example/spliced/internal/bolt/lnwire"
+	"harborlane.example/spliced/internal/contract/slot"
+	"harborlane.example/spliced/internal/protocol/channel"
 )
 
 // This file is the other end of debts.go: the operator's rules must not refuse the channel that repays us. A proposal is answered
@@ -37,14 +36,14 @@ func (c *credit) Addressee(d *slot.Directory) (slot.Slot, bool) {
 func init() { codec.Register(codec.Messages{874: &credit{}}) }
 
 func (s *shard) sendCredit(c *credit) {
-	if at, _ := c.Addressee(s.slots); format.Active() >= 8 && !s.slots.Owns(at) {
+	if at, _ := c.Addressee(s.slots); !s.slots.Owns(at) {
 		s.post(s.slots.Owner(at), c)
 	}
 }
 
 func (s *shard) receiveCredit(c *credit) {
 	if c.Lacks == 0 {
-		if lacks, by := s.htlcSwitch.Lacks(c.Hash); lacks > 0 {
+		if lacks, by := s.htlcSwitch.Invoices.Lacks(c.Hash); lacks > 0 {
 			s.sendCredit(&credit{c.Hash, c.Peer, lacks, by})
 		}
 	} else if r := s.peers[c.Peer]; r != nil && s.paidBy(r, c.By) {
@@ -76,7 +75,7 @@ func (s *shard) bringsWhatIsOwed(r *remote, m *lnwire.OpenChannel) bool {
 			r.owes = nil
 			return m.Push >= c.Lacks
 		}
-		lacks, by := s.htlcSwitch.Lacks(part.Hash)
+		lacks, by := s.htlcSwitch.Invoices.Lacks(part.Hash)
 		return lacks > 0 && m.Push >= lacks && s.paidBy(r, by)
 	}
 	return m.Push > 0 && (slices.ContainsFunc(namedRepayments(m), repaid) || s.lostChannelOf(r))

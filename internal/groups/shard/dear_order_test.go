@@ -4,9 +4,9 @@ import (
 	"testing"
 	"time"
 
+	"harborlane.example/spliced/internal/base/ln"
+	"harborlane.example/spliced/internal/bolt/lnwire"
 	"harborlane.example/spliced/internal/lab/rig"
-	"harborlane.example/spliced/internal/ln"
-	"harborlane.example/spliced/internal/lnwire"
 )
 
 func TestAnOrderGetsAChannelIfTheOldOneCannotPayTheMarket(t *testing.T) {

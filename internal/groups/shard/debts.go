@@ -5,19 +5,18 @@ import (
 	"slices"
 	"time"
 
-	"harborlane.example/spliced/internal/channel/events"
-	"harborlane.example/spliced/internal/channel/splicing"
-	"harborlane.example/spliced/internal/codec"
-	"harborlane.example/spliced/internal/format"
-	"harborlane.example/spliced/internal/groups/group"
-	"harborlane.example/spliced/internal/groups/keyspace"
-	"harborlane.example/spliced/internal/groups/letters"
+	"harborlane.example/spliced/internal/base/codec"
+	"harborlane.example/spliced/internal/base/ln"
+	"harborlane.example/spliced/internal/bolt/lnwire"
+	"harborlane.example/spliced/internal/contract/group"
+	"harborlane.example/spliced/internal/contract/keyspace"
+	"harborlane.example/spliced/internal/contract/op"
 	"harborlane.example/spliced/internal/groups/shard/liquidity"
 	"harborlane.example/spliced/internal/groups/shard/service"
-	"harborlane.example/spliced/internal/ln"
-	"harborlane.example/spliced/internal/lnwire"
-	"harborlane.example/spliced/internal/op"
-	"harborlane.example/spliced/internal/recovery"
+	"harborlane.example/spliced/internal/money/recovery"
+	"harborlane.example/spliced/internal/protocol/channel/events"
+	"harborlane.example/spliced/internal/protocol/channel/splicing"
+	"harborlane.example/spliced/internal/protocol/letters"
 )
 
 // repayments is the service that pays a peer back, as the balance of a new channel: what it held in one whose funding was double-spent, a
@@ -32,7 +31,7 @@ type repayments struct {
 func (s *repayments) start(r *service.Registry) {
 	s.debts = group.All[debt](s.env, []byte(keyspace.Debts))
 	for _, d := range s.debts {
-		if s.trust.RolledBack && format.Active() >= 8 {
+		if s.trust.RolledBack {
 			d.Restored = true
 			s.saveDebt(d)
 		}
@@ -60,7 +59,7 @@ type debt struct {
 	ForgottenSince int32 `cbor:"8,keyasint,omitzero"`
 	// Restored says that it, or the channel that left it, comes from a stale backup, whose lost state may have paid it at any time.
 	Restored bool `cbor:"9,keyasint,omitzero"`
-	// Push says that its one part is a push, so that Lost is no channel's alias.
+	// Push says that its one part is a push, or a forward that a stale channel has kept, so that Lost is no channel's alias.
 	Push bool `cbor:"10,keyasint,omitzero"`
 	// Named says that it was entered under format 8. An older one may be a push without saying so, and so has no sure name.
 	Named bool `cbor:"11,keyasint,omitzero"`
@@ -97,19 +96,36 @@ func (s *repayments) saveDebt(d *debt) { s.env.Put(d.key(), codec.Marshal(d)) }
 // channelEnded is shown each listed channel as it goes.
 func (s *repayments) channelEnded(e *entry) {
 	s.discharge(e.Alias)
+	s.archivePushes(e)
 	if owed := e.Opening.OwedToPeer(); owed > 0 {
 		s.owe(e, owed, nil)
 	}
 }
 
-// owePush enters a debt under an unused alias, since a channel may leave several of these.
 func (s *repayments) owePush(e *entry, push *events.Unpushed) {
-	id := s.newAlias(e.Peer)
+	d := s.pushDebt(e.Peer, push)
+	d.Restored = fromLostState(e)
+	s.enter(d)
+}
+
+// oweKept leaves the debt unpaid if a lost state may have paid it since the timeout was mined.
+func (s *repayments) oweKept(e *entry, kept *events.KeptForward) {
+	d := s.paymentDebt(e.Peer, kept.Hash, kept.Amount, kept.Height)
+	d.Restored = true
+	s.enter(d)
+}
+
+func (s *repayments) pushDebt(peer ln.NodeID, push *events.Unpushed) *debt {
+	return s.paymentDebt(peer, push.Hash, push.Amount.Msat(), push.ForgottenSince)
+}
+
+// paymentDebt takes an unused alias, since a channel may leave several of these.
+func (s *repayments) paymentDebt(peer ln.NodeID, hash ln.Hash, amount ln.Msat, forgottenSince int32) *debt {
+	id := s.newAlias(peer)
 	for slices.ContainsFunc(s.debts, func(d *debt) bool { return d.Lost == id }) {
-		id = s.newAlias(e.Peer)
+		id = s.newAlias(peer)
 	}
-	amount := push.Amount.Msat()
-	s.enter(e, &debt{Lost: id, Push: format.Active() >= 8, Amount: amount, Parts: []lnwire.Repayment{{Hash: push.Hash, Amount: amount}}, ForgottenSince: push.ForgottenSince})
+	return &debt{Lost: id, Peer: peer, Push: true, Amount: amount, Parts: []lnwire.Repayment{{Hash: hash, Amount: amount}}, ForgottenSince: forgottenSince}
 }
 
 // owes reports whether a debt to a peer is for the payment with that hash.
@@ -121,12 +137,13 @@ func (s *repayments) owes(peer ln.NodeID, hash ln.Hash) bool {
 
 // owe enters the one debt that an alias can have.
 func (s *repayments) owe(e *entry, amount ln.Msat, parts []lnwire.Repayment) {
-	s.enter(e, &debt{Lost: e.Alias, Amount: amount, Parts: parts})
+	s.enter(&debt{Lost: e.Alias, Peer: e.Peer, Amount: amount, Parts: parts, Restored: fromLostState(e)})
 }
 
-func (s *repayments) enter(from *entry, d *debt) {
-	d.Peer, d.Restored = from.Peer, format.Active() >= 8 && (from.Guard.Restored() || from.Guard.Freshness() == recovery.Stale)
-	d.Named = format.Active() >= 8
+func fromLostState(e *entry) bool { return e.Guard.Restored() || e.Guard.Freshness() == recovery.Stale }
+
+func (s *repayments) enter(d *debt) {
+	d.Named = true
 	s.debts = append(s.debts, d)
 	s.repayAt = s.shared.Now
 	s.saveDebt(d)
@@ -188,11 +205,8 @@ const (
 
 const keepChannelFor = 2016
 
-// keepFor has the wallet earmark a debt's money while no channel has it. Before format 8, that would stop the channel's own opening.
+// keepFor has the wallet earmark a debt's money while no channel has it.
 func (s *repayments) keepFor(d *debt, keep bool) {
-	if format.Active() < 8 {
-		return
-	}
 	if keep && d.KeptSince == 0 {
 		d.KeptSince = s.shared.Height
 		s.saveDebt(d)

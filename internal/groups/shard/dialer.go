@@ -1,16 +1,18 @@
 package shard
 
 import (
+	"cmp"
 	"slices"
+	"strings"
 	"time"
 
-	"harborlane.example/spliced/internal/codec"
-	"harborlane.example/spliced/internal/groups/group"
-	"harborlane.example/spliced/internal/groups/keyspace"
+	"harborlane.example/spliced/internal/base/codec"
+	"harborlane.example/spliced/internal/base/ln"
+	"harborlane.example/spliced/internal/bolt/lnwire"
+	"harborlane.example/spliced/internal/contract/group"
+	"harborlane.example/spliced/internal/contract/keyspace"
+	"harborlane.example/spliced/internal/contract/op"
 	"harborlane.example/spliced/internal/groups/shard/service"
-	"harborlane.example/spliced/internal/ln"
-	"harborlane.example/spliced/internal/lnwire"
-	"harborlane.example/spliced/internal/op"
 )
 
 // connectTimeout is how long a Connect waits for its connection. Dialling goes on afterwards.
@@ -28,7 +30,7 @@ type dialer struct {
 func (s *dialer) start(r *service.Registry) {
 	s.loadPeers()
 	service.OnCall(r, s.connect)
-	service.Answer(r, s.disconnect)
+	service.OnCall(r, s.disconnect)
 	service.OnMessage(r, func(from ln.NodeID, m *lnwire.Addresses) { s.learnAddresses(s.peers[from], m.Addrs) })
 	r.OnStep(service.Prepare, s.tickConnecting)
 }
@@ -59,12 +61,12 @@ func (s *dialer) dial(c *op.Connect) {
 	}
 	s.pager.enter(c.Peer).addrs = c.Addrs
 	s.recallMachine(s.peers[c.Peer])
-	s.env.After(func() { s.Dialer.Keep(c.Peer, c.Addrs) })
+	s.env.Emit(group.Free{}, func() { s.Dialer.Keep(c.Peer, c.Addrs) })
 	s.recallAddresses(s.peers[c.Peer])
 }
 
 func (s *dialer) connect(c *op.Connect, call *group.Call) {
-	if err := s.checkDialled(c); err != nil {
+	if err := cmp.Or(s.checkSettings(c), s.checkDialled(c)); err != nil {
 		call.Reply(err)
 		return
 	}
@@ -94,8 +96,21 @@ func (s *dialer) tickConnecting() (wake time.Time) {
 	return wake
 }
 
-func (s *dialer) disconnect(request *op.Disconnect) *op.Done {
+// checkSettings refuses an address that the settings would overrule.
+func (s *dialer) checkSettings(c *op.Connect) *op.Error {
+	named := s.Named[c.Peer].Addrs
+	if len(named) == 0 || !slices.ContainsFunc(c.Addrs, func(addr string) bool { return !slices.Contains(named, addr) }) {
+		return nil
+	}
+	return &op.Error{Code: op.Conflict, Field: "addresses", Message: "the settings have this peer dialled at " + strings.Join(named, ", ") + "; change its [[named_peer]]"}
+}
+
+func (s *dialer) disconnect(request *op.Disconnect, call *group.Call) {
 	id := request.Peer
+	if len(s.Named[id].Addrs) > 0 {
+		call.Reply(op.Errorf(op.Conflict, "the settings keep this peer connected; take the addresses out of its [[named_peer]]"))
+		return
+	}
 	// A call that went on waiting would be repeated to the next shard, and dial again.
 	s.connecting = slices.DeleteFunc(s.connecting, func(c *connecting) bool {
 		if c.peer == id {
@@ -105,18 +120,13 @@ func (s *dialer) disconnect(request *op.Disconnect) *op.Done {
 	})
 	s.env.Delete(peerKey(id))
 	r := s.pager.enter(id)
-	if len(s.Named[id].Addrs) > 0 { // the settings keep it connected
-		s.hangUp(r)
-		s.dial(&op.Connect{Peer: id})
-		return &op.Done{}
-	}
 	r.addrs = nil
 	if len(r.channels) == 0 {
 		s.forgetAddresses(r)
 	}
 	s.hangUp(r)
-	s.env.After(func() { s.Dialer.Forget(id) })
-	return &op.Done{}
+	s.env.Emit(group.Free{}, func() { s.Dialer.Forget(id) })
+	call.Reply(&op.Done{})
 }
 
 // A node dials so many peers that have no channel for a lesser token, and each shard at least minIdleDialled. Each is stored, and dialled for ever.

@@ -3,23 +3,19 @@ package shard
 import (
 	"slices"
 
-	"harborlane.example/spliced/internal/channel"
-	"harborlane.example/spliced/internal/htlc"
-	"harborlane.example/spliced/internal/ln"
-	"harborlane.example/spliced/internal/op"
+	"harborlane.example/spliced/internal/base/ln"
+	"harborlane.example/spliced/internal/contract/htlc"
+	"harborlane.example/spliced/internal/contract/op"
+	"harborlane.example/spliced/internal/groups/recovery/channels"
+	"harborlane.example/spliced/internal/protocol/channel"
 )
 
 // On a disk that may be old, an offer that was waiting may have been made since, or refused. So it is never made,
 // and is refused only once its channel's peer has confirmed that disk.
 
-var (
-	errInterrupted = op.Errorf(op.PeerOffline, "the payment was waiting for its channel when the node stopped")
-	errMayBeMade   = op.Errorf(op.OutcomeUnknown, "a channel's state was lost, and this payment may have been made in that state")
-)
-
 // doubt reports whether any of the channels has taken the offer into its care. A forward goes to all of them at
 // once, since each must watch for its preimage before the incoming HTLC expires.
-func (s *shard) doubt(choices []*entry, o htlc.Offer) (taken bool) {
+func (s *shard) doubt(choices []*entry, o htlc.Outgoing) (taken bool) {
 	for _, e := range choices {
 		if taken && !htlc.IsForward(o.Origin) {
 			break
@@ -34,7 +30,7 @@ func (s *shard) doubt(choices []*entry, o htlc.Offer) (taken bool) {
 
 // doubtParked is doubt for an offer that the disk has as parked. A channel that the same disk has as force-closed cannot have carried
 // it since, and would raise its fee for the offer's deadline. If there is no other, the shard keeps a forward from being made, and that one keeps any other offer.
-func (s *shard) doubtParked(choices []*entry, o htlc.Offer) bool {
+func (s *shard) doubtParked(choices []*entry, o htlc.Outgoing) bool {
 	if len(o.Origin) > 0 && isReviewed(&o, choices) && s.mayLackChannels(choices) {
 		(*links)(s).Review(o) // It may have gone by a channel that is younger than the disk.
 		return true
@@ -43,7 +39,7 @@ func (s *shard) doubtParked(choices []*entry, o htlc.Offer) bool {
 	frozenNow := slices.ContainsFunc(choices, func(e *entry) bool { return e.Guard.RolledBack() })
 	if len(open) == 0 && len(choices) > 0 && !frozenNow && htlc.IsPlainForward(o.Origin) {
 		o.Peer = choices[0].Peer
-		s.doubted.add(&doubtedPart{Offer: o, Repeated: true})
+		s.recovery.Doubted.Add(&channels.DoubtedPart{Offer: o, Repeated: true})
 		return true
 	}
 	return s.doubt(open, o) || s.doubt(choices, o)
@@ -55,20 +51,21 @@ func (s *shard) ended(e *entry, origin []byte, hash ln.Hash, paid ln.Msat, o htl
 		return
 	}
 	if o.Preimage != nil {
+		s.notifier.announce(origin, o.Preimage)
 		activity{&s.host}.paidOut(e, origin)
 		s.dismissCopies(e, origin)
 	} else if s.awaitPayout(e, origin, hash, o) {
 		return
 	}
-	if p := s.doubted.repeated(origin); p != nil {
+	if p := s.recovery.Doubted.Repeated(origin); p != nil {
 		if o.Preimage == nil {
 			return
 		}
-		s.doubted.drop(p)
+		s.recovery.Doubted.Drop(p)
 	}
 	elsewhere := func(other *entry) bool { return other != e && channel.MayHavePaid(other.Channel, origin) }
 	if o.Preimage != nil || !htlc.IsForward(origin) || !slices.ContainsFunc(e.remote.channels, elsewhere) {
-		s.htlcSwitch.Resolved(&htlc.Offer{Origin: origin, Hash: hash, Channel: e.Alias, Amount: paid}, o)
+		s.htlcSwitch.Resolved(&htlc.Outgoing{Origin: origin, Hash: hash, Channel: e.Alias, Amount: paid}, o)
 	}
 }
 
@@ -86,19 +83,19 @@ func (s *shard) dismissCopies(e *entry, origin []byte) {
 
 // awaitPayout holds back a stale channel's failure of a forward, while a payout that it may be given has no payer.
 func (s *shard) awaitPayout(e *entry, origin []byte, hash ln.Hash, o htlc.Outcome) bool {
-	if !o.OnChain || o.Local.Code != op.OutcomeUnknown || !htlc.IsPlainForward(origin) || s.doubted.repeated(origin) != nil {
+	if !o.OnChain || o.Local.Code != op.OutcomeUnknown || !htlc.IsPlainForward(origin) || s.recovery.Doubted.Repeated(origin) != nil {
 		return false
 	}
-	offer := htlc.Offer{Channel: e.Alias, Hash: hash, Origin: origin}
-	preimage, pending := s.htlcSwitch.PayoutFor(&offer)
+	offer := htlc.Outgoing{Channel: e.Alias, Hash: hash, Origin: origin}
+	preimage, pending := s.htlcSwitch.Recovery.PayoutFor(&offer)
 	if preimage != nil || pending {
-		s.doubted.add(&doubtedPart{Offer: offer, Repeated: true})
+		s.recovery.Doubted.Add(&channels.DoubtedPart{Offer: offer, Repeated: true})
 	}
 	return preimage != nil || pending
 }
 
 // carries reports whether a forward is under way here already: an override has taken back only its payer's shard.
-func carries(e *entry, o htlc.Offer) bool {
+func carries(e *entry, o htlc.Outgoing) bool {
 	if htlc.IsPart(o.Origin) && channel.MayHavePaid(e.Channel, o.Origin) { // Each restore repeats such a payment's doubtful offers.
 		return true
 	}
@@ -117,17 +114,17 @@ func (l *links) MayBeOld(channel ln.ShortID, peer ln.NodeID) bool {
 }
 
 // cleared takes an offer back from a channel that never carried it. A payment of ours may have gone by any of the peer's.
-func (s *shard) cleared(e *entry, o htlc.Offer) {
+func (s *shard) cleared(e *entry, o htlc.Outgoing) {
 	own, others := !htlc.IsForward(o.Origin), e.remote.channels
 	switch {
 	case own && s.doubt(others, o):
 	case own && slices.ContainsFunc(others, func(e *entry) bool { return e.Guard.Proved && !e.Progress().Settled }):
-		s.htlcSwitch.Resolved(&o, htlc.Outcome{OnChain: true, Local: errMayBeMade})
+		s.htlcSwitch.Resolved(&o, htlc.Outcome{OnChain: true, Local: channels.ErrMayBeMade})
 	default:
 		// A routing peer need not be spliced, and says which channels it has only by reestablishing them.
-		if p := s.doubted.repeated(o.Origin); p != nil && o.Origin[0] == htlc.OriginRelay && !e.remote.lostUse {
-			s.doubted.drop(p)
+		if p := s.recovery.Doubted.Repeated(o.Origin); p != nil && o.Origin[0] == htlc.OriginRelay && !e.remote.recovery.LostUse() {
+			s.recovery.Doubted.Drop(p)
 		}
-		s.ended(e, o.Origin, o.Hash, 0, htlc.Outcome{Local: errInterrupted})
+		s.ended(e, o.Origin, o.Hash, 0, htlc.Outcome{Local: channels.ErrInterrupted})
 	}
 }

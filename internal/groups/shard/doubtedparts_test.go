@@ -5,11 +5,11 @@ import (
 	"testing"
 	"time"
 
+	"harborlane.example/spliced/internal/base/ln"
+	"harborlane.example/spliced/internal/bolt/lnwire"
+	"harborlane.example/spliced/internal/bolt/lsps"
+	"harborlane.example/spliced/internal/contract/op"
 	"harborlane.example/spliced/internal/lab/rig"
-	"harborlane.example/spliced/internal/ln"
-	"harborlane.example/spliced/internal/lnwire"
-	"harborlane.example/spliced/internal/lsps"
-	"harborlane.example/spliced/internal/op"
 )
 
 // firstHold is a first payment for a hold invoice, to a phone that is asleep.
@@ -214,6 +214,7 @@ func TestARestoredHubCollectsAForgottenFirstPaymentWhateverItsFee(t *testing.T) 
 			if c.unpaid {
 				refused := m.invoice(c.amount)
 				refused.Secret[0]++
+				m.agreeToAnyOpening()
 				m.pay(m.payer.Node, refused, 3*time.Second)
 				rig.Equal(m.World, "channels", len(m.sold()), 1)
 			}

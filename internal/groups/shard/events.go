@@ -5,16 +5,15 @@ import (
 
 	"github.com/btcsuite/btcd/wire/v2"
 
-	"harborlane.example/spliced/internal/channel"
-	"harborlane.example/spliced/internal/channel/events"
-	"harborlane.example/spliced/internal/format"
-	"harborlane.example/spliced/internal/groups/letters"
-	"harborlane.example/spliced/internal/htlc"
-	"harborlane.example/spliced/internal/ledger"
-	"harborlane.example/spliced/internal/ln"
-	"harborlane.example/spliced/internal/onchain"
-	"harborlane.example/spliced/internal/op"
-	"harborlane.example/spliced/internal/wallet"
+	"harborlane.example/spliced/internal/base/ln"
+	"harborlane.example/spliced/internal/contract/htlc"
+	"harborlane.example/spliced/internal/contract/op"
+	"harborlane.example/spliced/internal/money/ledger"
+	"harborlane.example/spliced/internal/protocol/channel"
+	"harborlane.example/spliced/internal/protocol/channel/events"
+	"harborlane.example/spliced/internal/protocol/letters"
+	"harborlane.example/spliced/internal/protocol/onchain"
+	"harborlane.example/spliced/internal/protocol/wallet"
 )
 
 // reconnectTime is how long a shard's peers may take to find its new leader.
@@ -45,40 +44,38 @@ func (s *shard) act(e *entry, event events.Event) {
 	case *events.Ended:
 		if ev.Unsigned != nil && ev.Unsigned.Bare() {
 			s.htlcSwitch.Describe(ev.Origin)
-		} else if ev.Unsigned == nil || !s.parking.awaitReconnection(e, *ev.Unsigned) {
+		} else if ev.Unsigned == nil || !s.parking.takeBack(e, ev) {
 			s.ended(e, ev.Origin, ev.Hash, ev.Paid, ev.Outcome)
 		}
 		if ev.Expiry != 0 && !e.Settles { // only a spliced wallet is sure to answer askForReceipts
-			s.htlcSwitch.KeepCopy(ev.Origin, ev.Expiry, ev.Outcome.Preimage)
+			s.htlcSwitch.Recovery.KeepCopy(ev.Origin, ev.Expiry, ev.Outcome.Preimage)
 		}
 	case *events.Cleared:
-		s.cleared(e, htlc.Offer(*ev))
+		s.cleared(e, htlc.Outgoing(*ev))
 	case *events.Reversed:
-		s.htlcSwitch.Reverse((*htlc.Reversal)(ev))
+		s.htlcSwitch.Invoices.Reverse((*htlc.Reversal)(ev))
+	case *events.Returned:
+		s.htlcSwitch.Payments.Returned(ev.Origin, ev.Hash, ev.Amount)
 	case *events.Refunded:
 		s.htlcSwitch.Refunded(e.Alias, (*htlc.Reversal)(ev))
 	case *events.Unclaimable:
-		s.htlcSwitch.Withdraw((*htlc.Unclaimable)(ev))
-	case *events.Outdated:
-		s.lost.testify(e)
+		s.htlcSwitch.Invoices.Withdraw((*htlc.Unclaimable)(ev))
+	case *events.Outdated, *events.PaidOut, *events.LateWord, *events.Receipt, *events.OwnClaim, *events.Tell:
+		s.recovery.Act(&e.recovery, event)
 	case *events.Untold:
-		s.htlcSwitch.Disown((*htlc.Unclaimable)(ev))
-	case *events.PaidOut:
-		s.shelf.paidOut(e, ev)
-	case *events.LateWord:
-		lateWords{&s.host}.ask(e, ev)
-	case *events.Receipt:
-		s.shelf.keep(e.Alias, ev.ID, s.shelf.payout(e, (*onchain.LostPayout)(ev)))
-	case *events.OwnClaim:
-		s.doubted.shareOwnClaim(ln.Hash(*ev))
+		s.htlcSwitch.Invoices.Disown((*htlc.Unclaimable)(ev))
 	case *events.PayerAbsent:
-		s.htlcSwitch.PayerAbsent(ev.Channel, ev.ID, ev.Hash)
+		s.htlcSwitch.Recovery.PayerAbsent(ev.Channel, ev.ID, ev.Hash)
 	case *events.TimedOut:
-		s.htlcSwitch.ShareTimeout(onchain.Timeout(*ev))
+		s.htlcSwitch.Recovery.ShareTimeout(onchain.Timeout(*ev))
+	case *events.Awaited:
+		s.htlcSwitch.Recovery.AwaitCollection(htlc.PaymentID(*ev))
+	case *events.Collected:
+		s.htlcSwitch.Recovery.ShareCollection(e.Alias, onchain.Collection(*ev))
 	case *events.FoundPayer:
-		s.htlcSwitch.FoundPayer(e.Alias, ev.ID, ev.Hash, ev.Amount.Msat(), channel.TaggedAlias(e.Channel))
+		s.htlcSwitch.Recovery.FoundPayer(e.Alias, ev.ID, ev.Hash, ev.Amount.Msat(), channel.TaggedAlias(e.Channel))
 	case *events.SettledUnseen:
-		s.htlcSwitch.SettledUnseen(e.Alias, ev.ID, ev.Preimage)
+		s.htlcSwitch.Recovery.SettledUnseen(e.Alias, ev.ID, ev.Preimage)
 	case *events.Paused:
 		s.meter.Paused(ev.Settlement, e.Alias, ev.End.Sub(ev.Start))
 		s.observe((*op.Pause)(ev))
@@ -102,13 +99,11 @@ func (s *shard) act(e *entry, event events.Event) {
 	case *events.NeedCoins:
 		s.tell(&letters.NeedCoins{Channel: e.Alias, Need: letters.CoinRequest(*ev)})
 	case *events.ReleaseCoins:
-		m := &letters.ReleaseCoins{Channel: e.Alias, Claims: ev.Claims, Height: s.shared.Height, Only: ev.Only, Signed: ev.Signed}
-		if format.Active() >= 8 {
-			m.FeeLimit = ev.FeeLimit
-		}
-		s.tell(m)
+		s.tell(&letters.ReleaseCoins{Channel: e.Alias, Claims: ev.Claims, Height: s.shared.Height, Only: ev.Only, Signed: ev.Signed, FeeLimit: ev.FeeLimit})
 	case *events.Stalled:
 		s.tell(&letters.Stalled{Channel: e.Alias, Stall: wallet.Stall(*ev)})
+	case *events.SpliceOut:
+		s.tell((*letters.SpliceOut)(ev))
 	case *events.Earmark:
 		s.tell(&letters.Earmark{Channel: e.Alias, Amount: ev.Amount, Declined: ev.Declined})
 	case *events.Publish:
@@ -140,8 +135,6 @@ func (s *shard) act(e *entry, event events.Event) {
 		e.bumps = nil
 	case *events.Broadcast:
 		s.broadcastClose(e.Alias, ev.Txs)
-	case *events.Tell:
-		remoteStandIns{&s.lost}.tellPeer(e, ev.Message)
 	case *events.Peek:
 		env, alias := s.env, e.Alias
 		s.Chain.Mempool(ev.Outputs, func(txs []*wire.MsgTx) { env.Post(&overheard{alias, txs}) })
@@ -151,6 +144,8 @@ func (s *shard) act(e *entry, event events.Event) {
 		s.tell(&letters.FindClose{Channel: e.Alias, Funding: ev.Funding})
 	case *events.Owes:
 		s.repayments.owe(e, ev.Amount(), ev.Parts)
+	case *events.KeptForward:
+		s.repayments.oweKept(e, ev)
 	case *events.Unpushed:
 		s.repayments.owePush(e, ev)
 	case *events.SettleNow:
@@ -166,8 +161,8 @@ type links shard
 // Height implements htlcswitch.Channels.
 func (l *links) Height() int32 { return l.blocks.Tip() }
 
-// Blind implements htlcswitch.Channels.
-func (l *links) Blind() string { return l.blocks.Blind() }
+// ChainUnsynced implements htlcswitch.Channels.
+func (l *links) ChainUnsynced() string { return l.blocks.ChainUnsynced() }
 
 // Resolve implements htlcswitch.Channels.
 func (l *links) Resolve(alias ln.ShortID, id uint64, o htlc.Outcome) (collected ln.Msat, untold *htlc.Settled) {

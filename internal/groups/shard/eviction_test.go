@@ -8,15 +8,17 @@ import (
 	"github.com/btcsuite/btcd/wire/v2"
 	"github.com/stretchr/testify/require"
 
-	"harborlane.example/spliced/internal/channel"
-	"harborlane.example/spliced/internal/codec"
-	"harborlane.example/spliced/internal/groups/group"
-	"harborlane.example/spliced/internal/groups/group/grouptest"
+	"harborlane.example/spliced/internal/base/codec"
+	"harborlane.example/spliced/internal/base/ln"
+	"harborlane.example/spliced/internal/bolt/lnwire"
+	"harborlane.example/spliced/internal/chain"
+	"harborlane.example/spliced/internal/contract/group"
+	"harborlane.example/spliced/internal/contract/group/grouptest"
+	"harborlane.example/spliced/internal/contract/op"
+	"harborlane.example/spliced/internal/groups/shard"
 	"harborlane.example/spliced/internal/lab/rig"
-	"harborlane.example/spliced/internal/ln"
-	"harborlane.example/spliced/internal/lnwire"
-	"harborlane.example/spliced/internal/op"
-	"harborlane.example/spliced/internal/recovery"
+	"harborlane.example/spliced/internal/money/recovery"
+	"harborlane.example/spliced/internal/protocol/channel"
 )
 
 // pagedHub is a hub of one shard, whose phones go offline.
@@ -42,12 +44,14 @@ func (h pagedHub) list(r op.ListChannels) []op.Channel {
 }
 
 // leave takes phones offline, and waits until the hub has had time to evict them.
-func (h pagedHub) leave(phones ...*rig.End) {
+func (h pagedHub) leave(phones ...*rig.End) { h.leaveFor(time.Minute, phones...) }
+
+func (h pagedHub) leaveFor(away time.Duration, phones ...*rig.End) {
 	h.Advance(time.Minute)
 	for _, phone := range phones {
 		phone.Wire.Cut()
 	}
-	h.Advance(time.Minute)
+	h.Advance(away)
 }
 
 // restart leaves every phone offline.
@@ -57,13 +61,17 @@ func (h pagedHub) restart() {
 	h.Run()
 }
 
-// withEachLeader runs a test twice: under the leader that has evicted its channels, and under a later one.
+// withEachLeader runs a test under the leader that has evicted its channels, with and without its cache, and under a later one.
 func withEachLeader(t *testing.T, o rig.Options, test func(t *testing.T, h pagedHub, evict func())) {
-	for name, restarts := range map[string]bool{"same leader": false, "new leader": true} {
+	for _, name := range []string{"same leader", "from the cache", "new leader"} {
 		t.Run(name, func(t *testing.T) {
+			o, restarts, away := o, name == "new leader", time.Minute
+			if name == "from the cache" {
+				o.EvictAfter, away = shard.EvictToCache, time.Second
+			}
 			h := newPagedHub(t, o)
 			test(t, h, func() {
-				h.leave(h.phones...)
+				h.leaveFor(away, h.phones...)
 				if restarts {
 					h.restart()
 					require.Empty(t, h.saved, "a new leader loads no evicted channel")
@@ -84,6 +92,46 @@ func TestAPeerIsEvictedOnlyAfterItHasStayedAway(t *testing.T) {
 	require.Zero(t, h.census().Evicted)
 	h.Advance(time.Minute)
 	require.Equal(t, 1, h.census().Evicted)
+}
+
+func TestAShardKeepsOfflinePeersInProportionToThoseThatAreConnected(t *testing.T) {
+	w, hub, phones := rig.Star(t, 1, 20, rig.Options{Shards: 1, EvictsAsShipped: true})
+	h := pagedHub{idleHub: idleHub{w, hub, phones}}
+	gone := 0
+	for _, want := range []struct{ online, inMemory int }{{9, 20}, {8, 16}, {6, 8}, {4, 4}, {0, 0}} {
+		for ; gone < len(phones)-want.online; gone++ {
+			phones[gone].Wire.Cut()
+		}
+		h.Advance(time.Minute)
+		require.Equal(t, want.inMemory, len(phones)-h.census().Evicted, "with %d online", want.online)
+	}
+}
+
+func TestTheCacheKeepsAnEvictedPeerForAWhile(t *testing.T) {
+	for away, cached := range map[time.Duration]bool{5 * time.Second: true, time.Minute: false} {
+		h := newPagedHub(t, rig.Options{EvictAfter: shard.EvictToCache})
+		a, b := h.phones[0], h.phones[1]
+		a.Pay(b, some).Succeeds()
+		before := h.saved[a.Far.Alias]
+		h.leaveFor(away, h.phones...)
+		require.Equal(t, len(h.phones), h.census().Evicted)
+		h.Heal()
+		a.Pay(b, some).Succeeds()
+		require.Equal(t, cached, h.saved[a.Far.Alias] == before, "after %v", away)
+	}
+}
+
+func TestANewLeaderNeedNotDecodeACrowdThatHasJustLeft(t *testing.T) {
+	const each = 104
+	w, hub, phones := rig.Star(t, 1, 10, rig.Options{Shards: 1, EvictsAsShipped: true})
+	h := pagedHub{idleHub: idleHub{w, hub, phones}}
+	w.Fund([]*rig.Node{hub}, slices.Repeat([]ln.Sat{each * rig.Capacity}, len(phones))...)
+	for _, phone := range phones {
+		w.Open(hub, rig.Capacity, 0, slices.Repeat([]*rig.Node{phone.Node}, each-1)...)
+	}
+	w.Mine(chain.FinalDepth)
+	h.leaveFor(3*time.Second, phones[:2]...)
+	require.Equal(t, each, h.census().Evicted, "the first to leave brings the 1,040 channels under the limit")
 }
 
 func TestAnEvictedPeerComesBackToItsChannelAndItsBackup(t *testing.T) {

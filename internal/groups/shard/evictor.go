@@ -1,23 +1,30 @@
 package shard
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
 	"harborlane.example/spliced/internal/chain"
-	"harborlane.example/spliced/internal/channel"
+	"harborlane.example/spliced/internal/contract/group"
+	"harborlane.example/spliced/internal/groups/recovery/channels"
 	"harborlane.example/spliced/internal/groups/shard/paging"
 	"harborlane.example/spliced/internal/groups/shard/service"
-	"harborlane.example/spliced/internal/recovery"
+	"harborlane.example/spliced/internal/money/recovery"
+	"harborlane.example/spliced/internal/protocol/channel"
 )
 
 const (
-	// defaultEvictAfter outlasts the return of a failed machine's peers, and the short-lived limits on a peer. It is no
-	// longer because a new leader must decode every channel that was in memory.
+	// defaultEvictAfter outlasts the return of a failed machine's peers, and the short-lived limits on a peer.
 	defaultEvictAfter = 12 * time.Second
-	// EvictAtOnce is the Config.EvictAfter that evicts an idle peer at the end of every Step.
-	EvictAtOnce time.Duration = -1
+	// A shard has memory for channelsPerLink for each connected peer. Many of the others will soon return, and to decode a channel
+	// costs as much as a payment. The first fewLinks do not count, since a shard with so few has no CPU to save.
+	channelsPerLink, fewLinks = 4, 4
+	// A new leader must decode every channel that is not evicted, which takes about 70 ms for mostUnevicted. Beyond that number
+	// a peer is evicted once it has been offline for evictGap, and the cache keeps it in memory. See journal/early-eviction.md.
+	mostUnevicted = 1024
+	// EvictAtOnce is the Config.EvictAfter that evicts an idle peer at the end of every Step. EvictToCache
+	// does the same, but has the cache keep the peer as usual.
+	EvictAtOnce, EvictToCache time.Duration = -1, -2
 	// A Step evicts at most evictBatch peers. It waits evictGap for others to join the first.
 	evictBatch = 128
 	evictGap   = time.Second
@@ -30,9 +37,11 @@ type eviction struct {
 	queued, denied bool
 }
 
-// evictor is the service that drops offline peers from memory, once none of their channels has anything to do.
+// evictor is the service that takes offline peers out of the table, once none of their channels has anything to do.
 type evictor struct {
 	*host
+	// links counts the connected peers.
+	links int
 	// queue is in order of time.
 	queue []candidate
 	// denied holds the peers that could not be evicted. They are tried again after the next block.
@@ -46,7 +55,7 @@ type candidate struct {
 
 func (s *evictor) start(r *service.Registry) {
 	r.OnBlock(s.block)
-	r.OnStep(service.Finish, s.evictDue)
+	r.OnStep(service.Finish, s.tick)
 }
 
 // note is shown the peer of each channel that has been saved.
@@ -57,11 +66,14 @@ func (s *evictor) note(r *remote) {
 	}
 }
 
-// pinned reports whether a peer stays in memory whatever its channels do. A node with no reserve keeps all, since
-// its channels raise alarms when the feerate rises. So does a light phone, which must name their scripts.
+// pinned reports whether a peer stays in memory whatever its channels do.
 func (s *evictor) pinned(r *remote) bool {
-	return r.link != nil || len(r.addrs) > 0 || s.Named.Has(r.id) || s.shared.Unreserved() || s.light()
+	return r.link != nil || len(r.addrs) > 0 || s.Named.Has(r.id) || s.keepsAll()
 }
+
+// keepsAll reports whether no channel may be evicted. Those of a node with no reserve raise alarms when the feerate rises.
+// A light phone must name their scripts, and a watchtower must hear of each in every run.
+func (s *host) keepsAll() bool { return s.shared.Unreserved() || s.light() || s.Tower != nil }
 
 func (s *evictor) enqueue(r *remote) {
 	if !r.eviction.queued && !s.pinned(r) {
@@ -78,11 +90,40 @@ func (s *evictor) block(*chain.Block) (changed bool) {
 	return false
 }
 
+// tick evicts, and then has the cache keep what there is memory for.
+func (s *evictor) tick() (wake time.Time) {
+	room, keep := s.room(), defaultEvictAfter
+	if s.EvictAfter != 0 && s.EvictAfter != EvictToCache {
+		room, keep = 0, 0
+	}
+	wake = s.evictDue()
+	return group.Sooner(wake, s.pager.cache.trim(room-s.table.Len(), s.shared.Now, keep))
+}
+
+// room is how many channels the shard has memory for.
+func (s *evictor) room() int { return channelsPerLink * max(s.links-fewLinks, 0) }
+
+// patience says how long a peer must have been offline to be evicted now, if any is to be.
+func (s *evictor) patience() (after time.Duration, evicts bool) {
+	switch channels := s.table.Len(); {
+	case s.EvictAfter != 0:
+		return s.EvictAfter, true
+	case channels > mostUnevicted && s.shared.Now.Sub(s.started).Abs() >= defaultEvictAfter:
+		return evictGap, true
+	default:
+		return defaultEvictAfter, channels > min(s.room(), mostUnevicted)
+	}
+}
+
 func (s *evictor) evictDue() (wake time.Time) {
-	now, after := s.shared.Now, cmp.Or(s.EvictAfter, defaultEvictAfter)
+	now := s.shared.Now
 	for range evictBatch {
 		if len(s.queue) == 0 {
 			s.queue = nil
+			return wake
+		}
+		after, evicts := s.patience()
+		if !evicts {
 			return wake
 		}
 		first := s.queue[0]
@@ -105,7 +146,7 @@ func (s *evictor) evictDue() (wake time.Time) {
 // busy reports whether a service holds something for an offline peer that its Record would lose.
 func (s *evictor) busy(r *remote) bool {
 	now := s.shared.Now
-	return len(r.parked) > 0 || len(r.unread) > 0 || r.deferredBlob != nil || r.disowned > 0 || r.pace.owes(now.Add(-paceCredit/2)) || r.resting(now) ||
+	return len(r.parked) > 0 || len(r.unread) > 0 || r.recovery.Busy() || r.pace.owes(now.Add(-paceCredit/2)) || r.resting(now) ||
 		slices.ContainsFunc(r.lapses, func(l lapse) bool { return l.recent(now) }) ||
 		slices.ContainsFunc(r.channels, func(e *entry) bool { return e.isTouched || len(e.bumps) > 0 })
 }
@@ -121,7 +162,7 @@ func (s *evictor) tryEvict(r *remote) {
 	evicted := evictable && s.pager.evicted.Evict(r.id, record, memos)
 	switch {
 	case evicted:
-		s.table.Evict(r)
+		s.pager.cache.put(&cachedPeer{remote: r, entries: s.table.Evict(r), record: record})
 		s.peers.tidy(r)
 	case !r.eviction.denied:
 		r.eviction.denied, s.denied = true, append(s.denied, r)
@@ -130,15 +171,15 @@ func (s *evictor) tryEvict(r *remote) {
 
 // limits begins a peer's Record.
 func (r *remote) limits() *paging.Record {
+	kept, sent := r.recovery.BlobQuotas()
 	return &paging.Record{
-		BlobsKept: paging.Usage{Height: r.quota.height, Count: r.quota.used}, BlobsSent: paging.Usage{Height: r.sent.height, Count: r.sent.used},
+		BlobsKept: paging.Usage(kept), BlobsSent: paging.Usage(sent),
 		ShortExpiries: paging.Usage{Height: r.shortExpiries.since, Count: r.shortExpiries.count}, LastShortfall: r.fellShort,
 	}
 }
 
 func (r *remote) restoreLimits(from *paging.Record) {
-	r.quota = blobQuota{height: from.BlobsKept.Height, used: from.BlobsKept.Count}
-	r.sent = blobQuota{height: from.BlobsSent.Height, used: from.BlobsSent.Count}
+	r.recovery.SetBlobQuotas(channels.BlobQuota(from.BlobsKept), channels.BlobQuota(from.BlobsSent))
 	r.shortExpiries = shortExpiries{since: from.ShortExpiries.Height, count: from.ShortExpiries.Count}
 	r.fellShort = from.LastShortfall
 }

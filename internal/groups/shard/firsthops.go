@@ -4,8 +4,8 @@ import (
 	"slices"
 	"time"
 
+	"harborlane.example/spliced/internal/base/ln"
 	"harborlane.example/spliced/internal/groups/shard/service"
-	"harborlane.example/spliced/internal/ln"
 )
 
 const (

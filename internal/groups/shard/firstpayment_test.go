@@ -1,18 +1,19 @@
 package shard_test
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"fmt"
 	"slices"
 	"testing"
 	"time"
 
+	"harborlane.example/spliced/internal/base/ln"
+	"harborlane.example/spliced/internal/bolt/lnwire"
+	"harborlane.example/spliced/internal/bolt/lsps"
+	"harborlane.example/spliced/internal/contract/op"
 	"harborlane.example/spliced/internal/lab/rig"
-	"harborlane.example/spliced/internal/ln"
-	"harborlane.example/spliced/internal/lnwire"
-	"harborlane.example/spliced/internal/lsps"
-	"harborlane.example/spliced/internal/op"
-	"harborlane.example/spliced/internal/risk"
+	"harborlane.example/spliced/internal/money/risk"
 )
 
 const (
@@ -26,6 +27,8 @@ type market struct {
 	hub, phone *rig.Node
 	payer      *rig.End
 	wire       *rig.Wire
+	// token goes with each order that names none.
+	token string
 }
 
 func newMarket(t *testing.T, edit ...func(*lsps.Terms)) *market {
@@ -44,14 +47,23 @@ func newMarketOn(t *testing.T, o rig.Options, edit ...func(*lsps.Terms)) *market
 	return m
 }
 
-func (m *market) join(name string) {
-	m.phone = m.Node(name, rig.Options{})
+// newMarketOf050 has a phone of 0.5.0, which gets a second channel while its first is unconfirmed, and asks for no small reserve.
+func newMarketOf050(t *testing.T) *market {
+	m := newMarket(t)
+	m.joinWith("older", rig.Options{Features: lnwire.Offered().Without(lnwire.QueuedPushes).Without(lnwire.SmallReserve)})
+	return m
+}
+
+func (m *market) join(name string) { m.joinWith(name, rig.Options{}) }
+
+func (m *market) joinWith(name string, o rig.Options) {
+	m.phone = m.Node(name, o)
 	m.wire = m.Connect(m.phone, m.hub)
 	m.Run()
 }
 
 func (m *market) order(r op.OrderChannel) any {
-	r.Peer = m.hub.ID
+	r.Peer, r.Token = m.hub.ID, cmp.Or(r.Token, m.token)
 	call := m.phone.ShardOf(r.Peer[:]).Call(&r)
 	m.Run()
 	return call.Answer
@@ -105,10 +117,10 @@ func TestAFirstPaymentOpensAChannel(t *testing.T) {
 	rig.Equal(m.World, "on trust", m.totals().Unconfirmed, firstAmount-openingFee)
 
 	end := m.Ends(m.phone, m.hub, m.sold()[0].Funding)
-	back, more := end.Pay(m.payer, 5_000_000), m.payer.Pay(end, 200_000_000)
+	back := end.Pay(m.payer, 5_000_000)
 	m.Advance(time.Second)
 	back.Succeeds()
-	more.Succeeds()
+	m.Must(m.paysOnTrust(200_000_000), "the channel receives more")
 
 	end.Request(-20_000, op.SpliceNow)
 	m.Mine(2)
@@ -158,10 +170,10 @@ func TestTwoOrdersBuyOneChannel(t *testing.T) {
 }
 
 func TestAnOrderWhoseChannelWasTakenGetsAnother(t *testing.T) {
-	m := newMarket(t)
+	m := newMarketOf050(t)
 	first, second := m.invoice(300_000_000), m.invoice(300_000_000)
 	probe := *first
-	probe.Hash[0]++
+	m.spoil(&probe)
 	m.pay(m.payer.Node, &probe, 3*time.Second)
 	m.succeeds(second)
 	m.succeeds(first)
@@ -254,7 +266,7 @@ func TestUnpaidChannelsAreBounded(t *testing.T) {
 	m := newMarket(t, func(terms *lsps.Terms) { terms.MaxUnpaid = 2 })
 	probe := func() {
 		pay := m.invoice(firstAmount)
-		pay.Hash[0]++
+		m.spoil(pay)
 		rig.Equal(m.World, "status", m.pay(m.payer.Node, pay, 91*time.Second).Status, op.PaymentFailed)
 	}
 	probe()
@@ -279,7 +291,7 @@ func TestUnpaidChannelsAreBounded(t *testing.T) {
 func TestAnUnpaidChannelIsPaidForByTheNextOrder(t *testing.T) {
 	m := newMarket(t)
 	probe := m.invoice(firstAmount)
-	probe.Hash[0]++
+	m.spoil(probe)
 	m.pay(m.payer.Node, probe, 3*time.Second)
 	m.succeeds(m.invoice(firstAmount))
 	m.paidOnce()
@@ -305,6 +317,7 @@ func TestAPartOfAFirstPaymentWaitsForTheRest(t *testing.T) {
 	m := newMarket(t)
 	half := m.invoice(firstAmount)
 	half.Amount /= 2
+	m.agreeToAnyOpening()
 	call := m.payer.Call(half)
 	m.Advance(time.Minute)
 	m.Must(call.Answer == nil && len(m.sold()) == 0, "half opens nothing")
@@ -324,7 +337,7 @@ func TestASmallFeeBuysNoLargeChannel(t *testing.T) {
 	rig.Equal(m.World, "channels for an order that is paid tenfold", len(m.sold()), 0)
 
 	refused := m.invoice(large)
-	refused.Hash[0]++
+	m.spoil(refused)
 	m.pay(m.payer.Node, refused, 3*time.Second)
 	m.succeeds(m.invoice(firstAmount))
 	m.Must(len(m.sold()) == 2, "the small payment has a channel of its own", m.sold())
@@ -385,7 +398,7 @@ func TestAnOrderPaysForItsChannelThoughRoomComesMeanwhile(t *testing.T) {
 	m := newMarket(t)
 	small, large := m.invoice(firstAmount), m.invoice(400_000_000)
 	probe := *small
-	probe.Hash[0]++
+	m.spoil(&probe)
 	m.pay(m.payer.Node, &probe, 3*time.Second)
 	m.succeeds(large)
 	m.succeeds(small)
@@ -400,6 +413,7 @@ func TestFirstPaymentsThatAreParkedPayForTheirChannelOnce(t *testing.T) {
 	first, second := m.invoice(firstAmount), m.invoice(firstAmount)
 	refused := m.invoice(firstAmount)
 	refused.Secret[0]++
+	m.agreeToAnyOpening()
 	m.pay(m.payer.Node, refused, 3*time.Second) // which leaves an unpaid channel
 
 	m.hub.Crash() // A new leader parks a stranger's payments until it has a lease.

@@ -8,10 +8,10 @@ import (
 	"testing"
 	"time"
 
+	"harborlane.example/spliced/internal/base/ln"
+	"harborlane.example/spliced/internal/bolt/lnwire"
+	"harborlane.example/spliced/internal/contract/op"
 	"harborlane.example/spliced/internal/lab/rig"
-	"harborlane.example/spliced/internal/ln"
-	"harborlane.example/spliced/internal/lnwire"
-	"harborlane.example/spliced/internal/op"
 )
 
 // neverFunded has a new stranger open n channels whose funding it keeps to itself.

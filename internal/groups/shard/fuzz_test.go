@@ -10,11 +10,11 @@ import (
 
 	"github.com/btcsuite/btcd/chainhash/v2"
 
-	"harborlane.example/spliced/internal/curve"
+	"harborlane.example/spliced/internal/base/ln"
+	"harborlane.example/spliced/internal/bolt/lnwire"
+	"harborlane.example/spliced/internal/contract/op"
+	"harborlane.example/spliced/internal/crypto/curve"
 	"harborlane.example/spliced/internal/lab/rig"
-	"harborlane.example/spliced/internal/ln"
-	"harborlane.example/spliced/internal/lnwire"
-	"harborlane.example/spliced/internal/op"
 )
 
 // FuzzPeer plays a script on the connection between a hub and a phone. The script begins real

@@ -1,8 +1,8 @@
 package shard
 
 import (
-	"harborlane.example/spliced/internal/ln"
-	"harborlane.example/spliced/internal/op"
+	"harborlane.example/spliced/internal/base/ln"
+	"harborlane.example/spliced/internal/contract/op"
 )
 
 // CheckSettle implements htlcswitch.Channels.

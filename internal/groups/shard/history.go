@@ -1,7 +1,8 @@
 package shard
 
 import (
-	"harborlane.example/spliced/internal/op"
+	"harborlane.example/spliced/internal/contract/op"
+	"harborlane.example/spliced/internal/protocol/channel"
 )
 
 // viewChanged logs a channel only when its status is new: its connections come and go too often.
@@ -34,4 +35,15 @@ func (s *shard) vanished(e *entry) {
 	view.Local, view.Remote, e.logged = 0, 0, view.Status
 	s.feed.Add(view)
 	s.observe(view)
+}
+
+// timeline adds the channels that have no final row yet.
+func (s *shard) timeline(r *op.ReadTimeline) *op.Timeline {
+	t := s.feed.Timeline(r)
+	for e := range s.table.All() {
+		if _, posted := channel.PostedBalance(e.Channel); !posted && e.Listed() && !e.Opening.Unproven() {
+			t.Changing = append(t.Changing, *e.Books())
+		}
+	}
+	return t
 }

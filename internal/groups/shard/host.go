@@ -3,16 +3,16 @@ package shard
 import (
 	"time"
 
-	"harborlane.example/spliced/internal/channel"
-	"harborlane.example/spliced/internal/groups/blockcursor"
-	"harborlane.example/spliced/internal/groups/feed"
-	"harborlane.example/spliced/internal/groups/group"
-	"harborlane.example/spliced/internal/groups/halt"
-	"harborlane.example/spliced/internal/groups/letters"
-	"harborlane.example/spliced/internal/groups/mail"
-	"harborlane.example/spliced/internal/groups/slot"
-	"harborlane.example/spliced/internal/ln"
-	"harborlane.example/spliced/internal/op"
+	"harborlane.example/spliced/internal/base/ln"
+	"harborlane.example/spliced/internal/contract/group"
+	"harborlane.example/spliced/internal/contract/op"
+	"harborlane.example/spliced/internal/contract/slot"
+	"harborlane.example/spliced/internal/groupkit/blockcursor"
+	"harborlane.example/spliced/internal/groupkit/feed"
+	"harborlane.example/spliced/internal/groupkit/halt"
+	"harborlane.example/spliced/internal/groupkit/mail"
+	"harborlane.example/spliced/internal/protocol/channel"
+	"harborlane.example/spliced/internal/protocol/letters"
 )
 
 // host is what the shard shares with the services of this package: the store, the time, the chain, the channels and
@@ -63,7 +63,7 @@ func (s *host) report(event any) {
 
 func (s *host) observe(event any) {
 	if s.Observer != nil {
-		s.env.After(func() { s.Observer(event) })
+		s.env.Emit(event, func() { s.Observer(event) })
 	}
 }
 

@@ -5,9 +5,9 @@ import (
 
 	"github.com/btcsuite/btcd/wire/v2"
 
+	"harborlane.example/spliced/internal/base/ln"
 	"harborlane.example/spliced/internal/chain"
-	"harborlane.example/spliced/internal/channel"
-	"harborlane.example/spliced/internal/ln"
+	"harborlane.example/spliced/internal/protocol/channel"
 )
 
 // This file is the part of the table that finds the idle channels which a block concerns.

@@ -4,11 +4,11 @@ import (
 	"testing"
 	"time"
 
+	"harborlane.example/spliced/internal/base/ln"
+	"harborlane.example/spliced/internal/bolt/lnwire"
+	"harborlane.example/spliced/internal/bolt/lsps"
+	"harborlane.example/spliced/internal/contract/op"
 	"harborlane.example/spliced/internal/lab/rig"
-	"harborlane.example/spliced/internal/ln"
-	"harborlane.example/spliced/internal/lnwire"
-	"harborlane.example/spliced/internal/lsps"
-	"harborlane.example/spliced/internal/op"
 )
 
 const inbound, inboundPrice ln.Sat = 400_000, 4000

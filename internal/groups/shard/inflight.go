@@ -3,8 +3,8 @@ package shard
 import (
 	"time"
 
+	"harborlane.example/spliced/internal/base/ln"
 	"harborlane.example/spliced/internal/groups/shard/admission"
-	"harborlane.example/spliced/internal/ln"
 )
 
 // paymentKey names an incoming HTLC. With no channel, it names a grant that has yet to be used.

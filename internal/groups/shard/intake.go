@@ -4,11 +4,11 @@ import (
 	"slices"
 	"time"
 
-	"harborlane.example/spliced/internal/channel"
-	"harborlane.example/spliced/internal/groups/group"
-	"harborlane.example/spliced/internal/groups/mail"
-	"harborlane.example/spliced/internal/lnwire"
-	"harborlane.example/spliced/internal/peer"
+	"harborlane.example/spliced/internal/bolt/lnwire"
+	"harborlane.example/spliced/internal/contract/group"
+	"harborlane.example/spliced/internal/groupkit/mail"
+	"harborlane.example/spliced/internal/network/peer"
+	"harborlane.example/spliced/internal/protocol/channel"
 )
 
 // A splice waits for a Step at each of its turns, and a pause ends only in one. So a shard that is behind
@@ -64,6 +64,8 @@ type intake struct {
 	began time.Time
 	// strain is what this Step's messages have cost on heavy channels.
 	strain channel.Strain
+	// strained says that this has left a message for a later Step.
+	strained bool
 	// unfunded is nil until a proposal in this Step has needed it.
 	unfunded *unfunded
 }
@@ -100,7 +102,7 @@ func (q *intake) take(now time.Time) []arrival {
 	q.endRests(now)
 	clear(q.taken)
 	q.taken, q.spent, q.began = q.taken[:0], 0, now
-	q.strain, q.unfunded = 0, nil
+	q.strain, q.strained, q.unfunded = 0, false, nil
 	if !q.fits() {
 		q.pick(q.quota-q.quota/fairShare, arrival.urgent)
 	}
@@ -163,9 +165,11 @@ func (q *intake) wait(now time.Time) time.Duration {
 	return max(0, now.Sub(q.waiting[0].at))
 }
 
-// receiveMail opens the coordinator's letters at once, and has those about payments wait their turn.
+// receiveMail takes early preimages and the coordinator's letters at once, and has the letters about payments wait their turn.
 func (s *shard) receiveMail(m *group.Message) {
-	if m.From == group.Control {
+	if early, ok := m.Body.(*earlyPreimages); ok {
+		s.notifier.receive(early)
+	} else if m.From == group.Control {
 		s.box.Receive(m, s.letter)
 	} else {
 		s.intake.waiting = append(s.intake.waiting, arrival{mail: m, at: s.shared.Now})

@@ -1,15 +1,16 @@
 package shard
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
-	"harborlane.example/spliced/internal/groups/group"
-	"harborlane.example/spliced/internal/groups/slot"
-	"harborlane.example/spliced/internal/lnwire"
-	"harborlane.example/spliced/internal/peer"
+	"harborlane.example/spliced/internal/bolt/lnwire"
+	"harborlane.example/spliced/internal/contract/group"
+	"harborlane.example/spliced/internal/contract/slot"
+	"harborlane.example/spliced/internal/network/peer"
 )
 
 func arrivalOf(messages ...lnwire.Message) arrival {
@@ -46,6 +47,16 @@ func TestASpliceGoesFirstAndStarvesNobody(t *testing.T) {
 	require.Len(t, taken, mostQuota)
 	for i, want := range append(splicers[:mostQuota-fair:mostQuota-fair], payers[:fair]...) {
 		require.Same(t, want.peer, taken[i].peer)
+	}
+}
+
+func TestSignaturesAreReadFirstUnlessARevocationMayHaveBeenPutOff(t *testing.T) {
+	revoker, signer := arrivalOf(&lnwire.RevokeAndAck{}), arrivalOf(&lnwire.UpdateAddHTLC{}, &lnwire.CommitmentSigned{})
+	arrivals := []arrival{revoker, {mail: new(group.Message)}, signer}
+	for ranOut, want := range map[bool][]*remote{false: {signer.peer, revoker.peer}, true: {revoker.peer, signer.peer}} {
+		peers, first := readingOrder(nil, arrivals, ranOut)
+		require.True(t, slices.Equal(want, peers))
+		require.Same(t, signer.peer, peers[first-1], "the last to be read before the wait")
 	}
 }
 

@@ -4,21 +4,21 @@ import (
 	"fmt"
 
 	"harborlane.example/spliced/internal/chain"
-	"harborlane.example/spliced/internal/channel"
-	"harborlane.example/spliced/internal/channel/splicing"
-	"harborlane.example/spliced/internal/groups/group"
-	"harborlane.example/spliced/internal/groups/letters"
-	"harborlane.example/spliced/internal/htlcswitch"
-	"harborlane.example/spliced/internal/op"
-	"harborlane.example/spliced/internal/risk"
+	"harborlane.example/spliced/internal/contract/group"
+	"harborlane.example/spliced/internal/contract/op"
+	"harborlane.example/spliced/internal/money/risk"
+	"harborlane.example/spliced/internal/protocol/channel"
+	"harborlane.example/spliced/internal/protocol/channel/splicing"
+	"harborlane.example/spliced/internal/protocol/htlcswitch"
+	"harborlane.example/spliced/internal/protocol/letters"
 )
 
 // letter handles mail from the control group and from other shards.
 func (s *shard) letter(from group.Index, body any) {
 	if from != group.Control {
 		s.bookkeeper.note(from, body)
-		if letter, ok := body.(htlcswitch.Letter); ok {
-			s.htlcSwitch.Receive(from, letter)
+		if htlcswitch.IsLetter(body) {
+			s.htlcSwitch.Receive(from, body)
 		} else {
 			s.services.Event(body)
 		}
@@ -72,9 +72,9 @@ func (s *shard) letter(from group.Index, body any) {
 	case *letters.NodeAnnounced:
 		publicChannels{&s.host}.nodeAnnounced(m)
 	case *letters.ProvedStale:
-		s.lost.obey(m)
+		s.recovery.Obey(m)
 	case *letters.SwapIn:
-		swapIns{&s.host}.offered(m)
+		s.swapIns.offered(m)
 	case *letters.Lapse:
 		s.tell(m)
 	case *letters.Muster:
@@ -86,12 +86,16 @@ func (s *shard) letter(from group.Index, body any) {
 	}
 }
 
+// errHalted refuses a new channel.
+var errHalted = op.Errorf(op.Unavailable, "the node opens no channels just now")
+
 func (s *shard) propose(m *letters.Propose) {
 	failure := op.Errorf(op.PeerOffline, "peer %v is not connected", m.Channel.Peer)
 	if r := s.peers[m.Channel.Peer]; s.trust.Halted {
 		failure = errHalted
 	} else if r != nil && r.conn != nil {
-		c, err := channel.Propose(&s.shared, r.conn, s.newAlias(m.Channel.Peer), m.Ticket, m.Channel, s.repayments.partsOwed(m.Channel.Repays))
+		c, err := channel.Propose(&s.shared, r.conn, s.newAlias(m.Channel.Peer), m.Ticket, m.Channel,
+			s.repayments.partsOwed(m.Channel.Repays), s.seller.FirstPayment(m.Channel.Peer))
 		if err == nil {
 			s.adopt(c)
 			proposals{&s.host}.note()

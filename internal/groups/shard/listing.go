@@ -5,10 +5,10 @@ import (
 	"iter"
 	"slices"
 
-	"harborlane.example/spliced/internal/channel"
+	"harborlane.example/spliced/internal/base/ln"
+	"harborlane.example/spliced/internal/contract/op"
 	"harborlane.example/spliced/internal/groups/shard/paging"
-	"harborlane.example/spliced/internal/ln"
-	"harborlane.example/spliced/internal/op"
+	"harborlane.example/spliced/internal/protocol/channel"
 )
 
 // This file merges what is in memory with what is evicted. A listing reads an evicted channel, but does not load it.

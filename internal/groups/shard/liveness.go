@@ -2,6 +2,8 @@ package shard
 
 import (
 	"time"
+
+	"harborlane.example/spliced/internal/contract/group"
 )
 
 // A suspended phone keeps its socket open, so a link says only that the peer once ran. journal/awake.md
@@ -60,7 +62,7 @@ func (s *liveness) shadowed(r *remote) bool {
 func (s *liveness) probe(r *remote) {
 	if r.link != nil && r.probed.IsZero() {
 		r.probed, r.probedIn = s.shared.Now, s.steps
-		s.env.After(r.link.Probe)
+		s.env.Emit(group.Free{}, r.link.Probe)
 	}
 }
 
@@ -81,7 +83,7 @@ func (s *liveness) hear(r *remote) {
 	}
 	arrived := now.Add(-r.link.Silence())
 	if now.Sub(arrived) >= heardWithin && arrived.Before(r.probed) {
-		s.env.After(r.link.Probe) // it is older than the ping, whose answer the link would now keep to itself
+		s.env.Emit(group.Free{}, r.link.Probe) // it is older than the ping, whose answer the link would now keep to itself
 		return
 	}
 	r.answeredAfter = s.blocks.Awake()

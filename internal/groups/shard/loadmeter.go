@@ -3,8 +3,8 @@ package shard
 import (
 	"time"
 
+	"harborlane.example/spliced/internal/contract/op"
 	"harborlane.example/spliced/internal/groups/shard/service"
-	"harborlane.example/spliced/internal/op"
 )
 
 // loadMeter is the service that measures a hub's shard, so that a busy one can be split.

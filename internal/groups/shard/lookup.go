@@ -7,14 +7,14 @@ import (
 	"github.com/btcsuite/btcd/chainhash/v2"
 	"github.com/btcsuite/btcd/wire/v2"
 
+	"harborlane.example/spliced/internal/base/ln"
+	"harborlane.example/spliced/internal/bolt/lnwire"
 	"harborlane.example/spliced/internal/chain"
-	"harborlane.example/spliced/internal/channel"
-	"harborlane.example/spliced/internal/channel/events"
-	"harborlane.example/spliced/internal/channel/splicing"
-	"harborlane.example/spliced/internal/groups/group"
+	"harborlane.example/spliced/internal/contract/group"
 	"harborlane.example/spliced/internal/groups/shard/service"
-	"harborlane.example/spliced/internal/ln"
-	"harborlane.example/spliced/internal/lnwire"
+	"harborlane.example/spliced/internal/protocol/channel"
+	"harborlane.example/spliced/internal/protocol/channel/events"
+	"harborlane.example/spliced/internal/protocol/channel/splicing"
 )
 
 // scriptsPatience is how long a light phone waits for a draft's scripts. The hub has gone on without it by then.

@@ -5,10 +5,10 @@ import (
 	"testing"
 	"time"
 
+	"harborlane.example/spliced/internal/base/ln"
+	"harborlane.example/spliced/internal/bolt/lnwire"
+	"harborlane.example/spliced/internal/contract/op"
 	"harborlane.example/spliced/internal/lab/rig"
-	"harborlane.example/spliced/internal/ln"
-	"harborlane.example/spliced/internal/lnwire"
-	"harborlane.example/spliced/internal/op"
 )
 
 func TestALostFundingIsPaidBackWithThePaymentsThatWereInFlight(t *testing.T) {
@@ -18,12 +18,13 @@ func TestALostFundingIsPaidBackWithThePaymentsThatWereInFlight(t *testing.T) {
 		m.succeeds(m.invoice(firstAmount))
 		end, want := m.Ends(m.phone, m.hub, m.sold()[0].Funding), firstAmount-openingFee
 		if received {
-			p := m.payer.Hold(end, amount)
+			preimage := ln.Preimage{9}
+			call := m.payer.Call(m.overSold(amount, m.hub.ID, nil, preimage.Hash()))
 			m.Advance(time.Second)
 			rig.Ask[op.Channel](m.phone, &op.Close{Channel: end.Alias, Force: true})
-			p.Settle()
+			rig.Ask[op.Invoice](m.phone, &op.SettleInvoice{Preimage: preimage})
 			m.Advance(time.Second)
-			p.Succeeds()
+			rig.Equal(m.World, "status", rig.Answer[op.Payment](m.World, call).Status, op.PaymentSucceeded)
 			m.doubleSpend(1)
 			want += amount
 		} else {
@@ -40,6 +41,18 @@ func TestALostFundingIsPaidBackWithThePaymentsThatWereInFlight(t *testing.T) {
 		open := slices.DeleteFunc(m.phone.Channels(), func(c op.Channel) bool { return c.Status != op.ChannelOpen })
 		m.Must(len(open) == 1 && open[0].Local == want, "one channel holds all the money", open)
 	}
+}
+
+func TestAnInvoiceThatWasPaidOverAFundingWhichIsNeverMinedEndsUnknown(t *testing.T) {
+	m := newMarket(t)
+	m.hub.Mute = true
+	pay := m.invoice(firstAmount)
+	m.succeeds(pay)
+	m.hub.Stop()
+	rig.Ask[op.Channel](m.phone, &op.Close{Channel: m.phone.Channels()[0].Alias, Force: true})
+	m.Mine(2030)
+	rig.Equal(m.World, "the channel", m.phone.Channels()[0].Status, op.ChannelClosed)
+	rig.Equal(m.World, "the invoice", rig.Ask[op.Invoice](m.phone, &op.GetInvoice{Hash: pay.Hash}).Status, op.InvoiceUnknown)
 }
 
 func TestALightPhoneGivesUpNoFundingOnBlocksThatMayHideIt(t *testing.T) {

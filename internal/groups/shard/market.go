@@ -2,18 +2,19 @@ package shard
 
 import (
 	"slices"
+	"time"
 
-	"harborlane.example/spliced/internal/channel"
-	"harborlane.example/spliced/internal/format"
-	"harborlane.example/spliced/internal/groups/letters"
+	"harborlane.example/spliced/internal/base/ln"
+	"harborlane.example/spliced/internal/bolt/lnwire"
+	"harborlane.example/spliced/internal/contract/htlc"
+	"harborlane.example/spliced/internal/contract/op"
+	"harborlane.example/spliced/internal/groups/recovery/channels"
 	"harborlane.example/spliced/internal/groups/shard/liquidity"
-	"harborlane.example/spliced/internal/htlc"
-	"harborlane.example/spliced/internal/ln"
-	"harborlane.example/spliced/internal/lnwire"
-	"harborlane.example/spliced/internal/onchain"
-	"harborlane.example/spliced/internal/op"
-	"harborlane.example/spliced/internal/recovery"
-	"harborlane.example/spliced/internal/risk"
+	"harborlane.example/spliced/internal/money/recovery"
+	"harborlane.example/spliced/internal/money/risk"
+	"harborlane.example/spliced/internal/protocol/channel"
+	"harborlane.example/spliced/internal/protocol/letters"
+	"harborlane.example/spliced/internal/protocol/onchain"
 )
 
 // market is the shard as the sellers and buyers of channels see it.
@@ -23,7 +24,7 @@ type market struct {
 	shortfalls *shortfalls
 	strangers  *strangers
 	repayments *repayments
-	receipts   *lostReceipts
+	recovery   *channels.Service
 }
 
 func (e *entry) orNil() *channel.Channel {
@@ -65,7 +66,7 @@ func (m *market) Complain(id ln.NodeID, text string, args ...any) {
 	m.complain(m.peers[id], text, args...)
 }
 
-// Probe implements liquidity.Shard.
+// Probe implements liquidity.Peers.
 func (m *market) Probe(id ln.NodeID) liquidity.Presence {
 	r := m.peers[id]
 	switch {
@@ -81,32 +82,31 @@ func (m *market) Probe(id ln.NodeID) liquidity.Presence {
 	return liquidity.Pinged
 }
 
+// Awake implements liquidity.Peers.
+func (m *market) Awake() time.Time { return m.blocks.Awake() }
+
 // JudgeForward implements liquidity.Shard.
 func (m *market) JudgeForward(id ln.NodeID, amount ln.Msat) risk.Verdict {
-	account := m.strangers.Account(id, risk.Plain)
-	if account == nil {
-		return risk.Fits
-	}
-	verdict := account.Judge(amount)
-	m.strangers.orderWaits = m.strangers.orderWaits || verdict == risk.Wait
-	return verdict
+	return m.strangers.judgeFirstPayment(id, amount)
 }
 
 // Reserve implements liquidity.Shard.
 func (m *market) Reserve(id ln.NodeID, amount ln.Msat) (free func()) {
-	if account := m.strangers.Account(id, risk.Plain); account != nil {
-		return account.Reserve(amount)
-	}
-	return nil
+	return m.strangers.reserveFirstPayment(id, amount)
 }
 
 // TakeDebtNote implements liquidity.Shard.
 func (m *market) TakeDebtNote(alias ln.ShortID, shown *lnwire.ArrivalAnswer) {
 	e := m.table.Use(alias)
 	if e.Guard.Freshness() != recovery.Stale {
-		m.receipts.lost.proveByNote(e)
+		m.recovery.ProveByNote(&e.recovery)
 	}
 	channel.TakeDebtNote(e.Channel, e.remote.conn, shown.Hash, shown.Note)
+}
+
+// TakeLateNote implements liquidity.Shard.
+func (m *market) TakeLateNote(peer ln.NodeID, shown *lnwire.ArrivalAnswer) bool {
+	return m.repayments.takeLateNote(peer, shown.Hash, shown.Note)
 }
 
 // CollectPush implements liquidity.Shard.
@@ -114,14 +114,14 @@ func (m *market) CollectPush(payee ln.NodeID, receipt *lnwire.ArrivalAnswer) {
 	stale := slices.ContainsFunc(m.ChannelsOf(payee), func(c *channel.Channel) bool {
 		return c.Guard.RolledBack() || channel.ProvesDiskOld(c) || len(c.Splicer.Forgotten) > 0
 	})
-	if stale && format.Active() >= 8 || len(m.receipts.channels(payee)) > 0 {
-		m.receipts.hearOfPush(payee, receipt)
+	if stale || m.recovery.MayCollectFrom(payee) {
+		m.recovery.HearOfPush(payee, receipt)
 	}
 }
 
 // Owes implements liquidity.Shard.
 func (m *market) Owes(id ln.NodeID, hash ln.Hash) bool {
-	pushes := func(c *channel.Channel) bool { return c.Splicer.Owed().Hash == hash }
+	pushes := func(c *channel.Channel) bool { return c.Splicer.Owes(hash) }
 	return slices.ContainsFunc(m.ChannelsOf(id), pushes) || m.repayments.owes(id, hash)
 }
 
@@ -149,14 +149,14 @@ func (m *market) Shortfall(id ln.NodeID, order ln.ShortID, amount ln.Msat, reaso
 // Tip implements liquidity.Chain.
 func (m *market) Tip() int32 { return m.blocks.Tip() }
 
-// Blind implements liquidity.Chain.
-func (m *market) Blind() string { return m.blocks.Blind() }
+// ChainUnsynced implements liquidity.Chain.
+func (m *market) ChainUnsynced() string { return m.blocks.ChainUnsynced() }
 
 // FeeRate implements liquidity.Chain.
 func (m *market) FeeRate() ln.FeeRate { return m.Chain.FeeRate() }
 
 // HoldForOrder implements htlcswitch.Channels.
-func (l *links) HoldForOrder(offer htlc.Offer) *op.Error {
+func (l *links) HoldForOrder(offer htlc.Outgoing) *op.Error {
 	if !offer.Doubtful && offer.Quota != 0 { // it could wait for long, and orders are free
 		return htlc.ErrOverQuota
 	}
@@ -165,6 +165,17 @@ func (l *links) HoldForOrder(offer htlc.Offer) *op.Error {
 	}
 	l.reviewPart(offer)
 	return nil
+}
+
+// FallbackFor implements htlcswitch.Channels.
+func (l *links) FallbackFor(order ln.ShortID) ln.ShortID { return l.seller.FallbackFor(order) }
+
+// RoomFor implements htlcswitch.Channels. A treasury rule gives way to the payment, as it does to any forward.
+func (l *links) RoomFor(offer *htlc.Outgoing) ln.ShortID {
+	for _, e := range l.choices(l.FallbackFor(offer.Channel), ln.NodeID{}) {
+		l.treasurer.yield(e)
+	}
+	return l.seller.RoomFor(offer)
 }
 
 // tellUnpaid is for a new leader.
@@ -196,11 +207,4 @@ func unpaidCloseFee(e *entry) ln.Sat {
 	default: // never zero, which would leave out the funding's fee too
 		return max(1, e.Funding.Capacity-e.View().Remote.Sat()-progress.Swept)
 	}
-}
-
-// mayBeUnpaid reports whether, for all that an old disk shows, a channel's opening fee was still to come.
-// The settings cannot rule that out, since a restored hub may have other ones than it had.
-func mayBeUnpaid(e *entry) bool {
-	z := e.Opening.ZeroConf
-	return e.Recovers() || z != nil && (z.Owed > 0 || z.Paid == 0)
 }

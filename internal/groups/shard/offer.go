@@ -6,12 +6,13 @@ import (
 	"slices"
 	"time"
 
-	"harborlane.example/spliced/internal/channel"
-	"harborlane.example/spliced/internal/channel/fees"
-	"harborlane.example/spliced/internal/htlc"
-	"harborlane.example/spliced/internal/ln"
-	"harborlane.example/spliced/internal/op"
-	"harborlane.example/spliced/internal/risk"
+	"harborlane.example/spliced/internal/base/ln"
+	"harborlane.example/spliced/internal/contract/htlc"
+	"harborlane.example/spliced/internal/contract/op"
+	"harborlane.example/spliced/internal/groups/recovery/channels"
+	"harborlane.example/spliced/internal/money/risk"
+	"harborlane.example/spliced/internal/protocol/channel"
+	"harborlane.example/spliced/internal/protocol/channel/fees"
 )
 
 // choices lists the channels that an Offer may use, or may have used. A payment of ours names its peer, and keeps to
@@ -44,7 +45,7 @@ func (s *host) choices(alias ln.ShortID, peer ln.NodeID) []*entry {
 
 // usable leaves out of a forward's choices those that cannot stand in for the channel that it names. A first
 // payment takes no other, since its fee may be that channel's price.
-func usable(choices []*entry, o *htlc.Offer) []*entry {
+func usable(choices []*entry, o *htlc.Outgoing) []*entry {
 	unfit := func(e *entry) bool {
 		return o.Channel != 0 && e.Alias != o.Channel && (o.ExtraFee != 0 || e.Status() != op.ChannelOpen)
 	}
@@ -54,9 +55,9 @@ func usable(choices []*entry, o *htlc.Offer) []*entry {
 	return choices
 }
 
-// Offer implements htlcswitch.Channels. Of several refusals, it reports the one most worth telling.
+// AddHTLC implements htlcswitch.Channels. Of several refusals, it reports the one most worth telling.
 // A payment waits only for the channel that said so.
-func (l *links) Offer(o htlc.Offer) (refusal *op.Error) {
+func (l *links) AddHTLC(o htlc.Outgoing) (refusal *op.Error) {
 	choices := l.choices(o.Channel, o.Peer)
 	if o.Doubtful && isReviewed(&o, choices) && l.mayLackChannels(choices) {
 		l.Review(o)
@@ -66,7 +67,7 @@ func (l *links) Offer(o htlc.Offer) (refusal *op.Error) {
 		if slices.ContainsFunc(choices, func(e *entry) bool { return carries(e, o) }) || (*shard)(l).doubt(choices, o) {
 			return nil
 		}
-		return errInterrupted
+		return channels.ErrInterrupted
 	}
 	choices = usable(choices, &o)
 	if len(choices) == 0 {
@@ -92,7 +93,7 @@ func (l *links) Offer(o htlc.Offer) (refusal *op.Error) {
 	var refuser, filled *entry
 	for _, e := range unconfirmedLast(drainingLast(choices)) {
 		l.treasurer.yield(e)
-		err := e.Offer(o)
+		err := e.AddHTLC(o)
 		if err == nil || e.RegretsStaying() {
 			l.table.Touch(e)
 		}
@@ -116,7 +117,8 @@ func (l *links) Offer(o htlc.Offer) (refusal *op.Error) {
 	if filled != nil && l.parking.awaitRoom(filled, o) {
 		return nil
 	}
-	if refusal.Code == op.Rejected && o.ExtraFee != 0 { // Its invoice names an order, which may yet get another channel.
+	// An invoice that names an order may yet get another channel.
+	if refusal.Code == op.Rejected && (o.ExtraFee != 0 || l.seller.HasStandingOrder(refuser.Peer)) {
 		return op.Errorf(op.Unavailable, "%s", refusal.Message)
 	}
 	if refusal.Code == op.InsufficientFunds && htlc.IsForward(o.Origin) {
@@ -152,7 +154,7 @@ func (r *remote) backedUp() bool {
 
 // overQuota reports whether a payee already holds its share of the public channel that a forward came by.
 // A named peer is trusted not to jam it, unless it only passes on others' payments.
-func (s *host) overQuota(payee *remote, o *htlc.Offer) bool {
+func (s *host) overQuota(payee *remote, o *htlc.Outgoing) bool {
 	if o.Quota == 0 {
 		return false
 	}

@@ -5,11 +5,11 @@ import (
 	"testing"
 	"time"
 
-	"harborlane.example/spliced/internal/groups/keyspace"
+	"harborlane.example/spliced/internal/bolt/lnwire"
+	"harborlane.example/spliced/internal/contract/keyspace"
+	"harborlane.example/spliced/internal/contract/op"
 	"harborlane.example/spliced/internal/lab/rig"
-	"harborlane.example/spliced/internal/lnwire"
-	"harborlane.example/spliced/internal/onchain"
-	"harborlane.example/spliced/internal/op"
+	"harborlane.example/spliced/internal/protocol/onchain"
 )
 
 // twoChannels gives the payee b a second channel, in which it has nothing.

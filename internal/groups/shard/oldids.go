@@ -1,14 +1,15 @@
 package shard
 
 import (
-	"harborlane.example/spliced/internal/channel"
-	"harborlane.example/spliced/internal/groups/group"
-	"harborlane.example/spliced/internal/groups/keyspace"
-	"harborlane.example/spliced/internal/groups/letters"
+	"harborlane.example/spliced/internal/base/ln"
+	"harborlane.example/spliced/internal/contract/group"
+	"harborlane.example/spliced/internal/contract/keyspace"
+	"harborlane.example/spliced/internal/contract/slot"
+	"harborlane.example/spliced/internal/groups/recovery/channels"
 	"harborlane.example/spliced/internal/groups/shard/liquidity"
 	"harborlane.example/spliced/internal/groups/shard/service"
-	"harborlane.example/spliced/internal/groups/slot"
-	"harborlane.example/spliced/internal/ln"
+	"harborlane.example/spliced/internal/protocol/channel"
+	"harborlane.example/spliced/internal/protocol/letters"
 )
 
 // oldIDs is the service that tells every group the slots of this shard's aliases and order ids from format 6, and
@@ -20,7 +21,7 @@ type oldIDs struct {
 	*host
 	seller     *liquidity.Seller
 	repayments *repayments
-	doubted    *doubtedParts
+	doubted    *channels.DoubtedParts
 }
 
 // start follows the loading of the channels and of the other services.
@@ -72,7 +73,7 @@ func (s oldIDs) list(shard int) slot.OldIDs {
 	for _, d := range s.repayments.debts {
 		add(d.Lost, d.Peer)
 	}
-	for _, p := range s.doubted.parts {
+	for _, p := range s.doubted.All() {
 		add(p.Offer.Channel, p.Offer.Peer)
 	}
 	return slot.ListOldIDs(slots)

@@ -6,13 +6,13 @@ import (
 	"testing"
 	"time"
 
-	"harborlane.example/spliced/internal/curve"
-	"harborlane.example/spliced/internal/groups/group/grouptest"
+	"harborlane.example/spliced/internal/base/ln"
+	"harborlane.example/spliced/internal/bolt/lnwire"
+	"harborlane.example/spliced/internal/bolt/onion"
+	"harborlane.example/spliced/internal/contract/group/grouptest"
+	"harborlane.example/spliced/internal/contract/op"
+	"harborlane.example/spliced/internal/crypto/curve"
 	"harborlane.example/spliced/internal/lab/rig"
-	"harborlane.example/spliced/internal/ln"
-	"harborlane.example/spliced/internal/lnwire"
-	"harborlane.example/spliced/internal/onion"
-	"harborlane.example/spliced/internal/op"
 )
 
 func TestShortOnionsGoOnlyWhereTheyAreUnderstood(t *testing.T) {

@@ -6,7 +6,7 @@ import (
 
 	"harborlane.example/spliced/internal/lab/openbugs"
 	"harborlane.example/spliced/internal/lab/rig"
-	"harborlane.example/spliced/internal/risk"
+	"harborlane.example/spliced/internal/money/risk"
 )
 
 func TestOpenBugARestoreFreezesAllItsChannelsInOneRecord(t *testing.T) {

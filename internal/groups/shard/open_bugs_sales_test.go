@@ -4,10 +4,10 @@ import (
 	"testing"
 	"time"
 
+	"harborlane.example/spliced/internal/base/ln"
+	"harborlane.example/spliced/internal/contract/op"
 	"harborlane.example/spliced/internal/lab/openbugs"
 	"harborlane.example/spliced/internal/lab/rig"
-	"harborlane.example/spliced/internal/ln"
-	"harborlane.example/spliced/internal/op"
 )
 
 func TestOpenBugAStrangerHasChannelsOpenedAndKeepsNewUsersOut(t *testing.T) {
@@ -15,7 +15,7 @@ func TestOpenBugAStrangerHasChannelsOpenedAndKeepsNewUsersOut(t *testing.T) {
 	for range 30 {
 		m.join(m.Key())
 		refused := m.invoice(firstAmount)
-		refused.Hash[0]++
+		m.spoil(refused)
 		rig.Equal(m.World, "status", m.pay(m.payer.Node, refused, 91*time.Second).Status, op.PaymentFailed)
 	}
 	m.join("honest")

@@ -1,18 +1,19 @@
 package shard_test
 
 import (
+	"crypto/sha256"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
-	"harborlane.example/spliced/internal/channel"
-	"harborlane.example/spliced/internal/invoice"
-	"harborlane.example/spliced/internal/keys"
+	"harborlane.example/spliced/internal/base/ln"
+	"harborlane.example/spliced/internal/bolt/invoice"
+	"harborlane.example/spliced/internal/bolt/keys"
+	"harborlane.example/spliced/internal/bolt/lnwire"
+	"harborlane.example/spliced/internal/contract/op"
 	"harborlane.example/spliced/internal/lab/rig"
-	"harborlane.example/spliced/internal/ln"
-	"harborlane.example/spliced/internal/lnwire"
-	"harborlane.example/spliced/internal/op"
+	"harborlane.example/spliced/internal/protocol/channel"
 )
 
 // paysPlainly reports whether the hub can pay the phone over the channel that it has sold, with no order.
@@ -26,7 +27,7 @@ func (m *market) paysPlainly() bool {
 func TestAnUnconfirmedChannelThatHasPaidNoOrderPaysNothingElse(t *testing.T) {
 	m := newMarket(t)
 	probe := m.invoice(firstAmount)
-	probe.Hash[0]++
+	m.spoil(probe)
 	m.pay(m.payer.Node, probe, 3*time.Second)
 	m.hub.Tamper(func(c *channel.Channel) {
 		if z := c.Opening.ZeroConf; z != nil {
@@ -41,15 +42,53 @@ func TestAnUnconfirmedChannelThatHasPaidNoOrderPaysNothingElse(t *testing.T) {
 	require.True(t, m.paysPlainly(), "once it has confirmed")
 }
 
-func TestAChannelWhoseFundingIsOverduePaysOnlyOrders(t *testing.T) {
+// overSold returns a payment of an invoice that names the sold channel, orders nothing and trusts a peer.
+func (m *market) overSold(amount ln.Msat, trusted ln.NodeID, preimage *ln.Preimage, hash ln.Hash) *op.Pay {
+	pay := &op.Pay{Key: m.Key(), Payee: m.phone.ID, Hash: hash, Amount: amount, FinalDelta: 200, Hints: [][]ln.Hop{{m.phone.Channels()[0].Hint}}}
+	rig.Ask[op.Invoice](m.phone, &op.AddInvoice{Hash: hash, Preimage: preimage, Amount: amount, Seller: &trusted})
+	return pay
+}
+
+func (m *market) paysTrusting(amount ln.Msat, trusted ln.NodeID) bool {
+	preimage := ln.Preimage(sha256.Sum256([]byte(m.Key())))
+	return m.pay(m.payer.Node, m.overSold(amount, trusted, &preimage, preimage.Hash()), 3*time.Second).Status == op.PaymentSucceeded
+}
+
+func (m *market) paysOnTrust(amount ln.Msat) bool { return m.paysTrusting(amount, m.hub.ID) }
+
+// holdsOnTrust returns the preimage of a payment that the phone holds in the sold channel.
+func (m *market) holdsOnTrust() ln.Preimage {
+	preimage := ln.Preimage{9}
+	m.payer.Call(m.overSold(1_000_000, m.hub.ID, nil, preimage.Hash()))
+	m.Advance(3 * time.Second)
+	rig.Equal(m.World, "the invoice", m.status(preimage.Hash()), op.InvoiceHeld)
+	return preimage
+}
+
+func TestEachInvoiceConsentsToAnUnconfirmedChannel(t *testing.T) {
+	m := newMarket(t)
+	m.succeeds(m.invoice(firstAmount))
+	for range 3 {
+		require.False(t, m.paysPlainly())
+		require.False(t, m.paysTrusting(1_000_000, rig.IDOf("another hub")))
+		require.True(t, m.paysOnTrust(1_000_000))
+		require.Zero(t, m.totals().Receivable)
+		require.Positive(t, m.phone.Channels()[0].ReceivableOnTrust)
+		m.Mine(1)
+	}
+	require.True(t, m.paysPlainly())
+	require.Positive(t, m.totals().Receivable)
+}
+
+func TestAChannelWhoseFundingIsOverdueShowsNoRoom(t *testing.T) {
 	m := newMarket(t)
 	m.hub.Mute = true
 	m.succeeds(m.invoice(firstAmount))
 	m.Mine(11)
-	require.True(t, m.paysPlainly())
+	require.Positive(t, m.phone.Channels()[0].ReceivableOnTrust)
 	m.Mine(1)
 	require.False(t, m.paysPlainly())
-	require.Zero(t, m.phone.Channels()[0].Receivable)
+	require.Zero(t, m.phone.Channels()[0].Receivable+m.phone.Channels()[0].ReceivableOnTrust)
 	m.succeeds(m.invoice(firstAmount))
 }
 
@@ -90,24 +129,20 @@ func TestAPaymentThatIsHeldPastTheFundingsTimeIsNotSettled(t *testing.T) {
 	m := newMarket(t)
 	m.hub.Mute = true
 	m.succeeds(m.invoice(firstAmount))
-	end := m.Ends(m.phone, m.hub, m.sold()[0].Funding)
-	held := end.Far.Hold(end, 1_000_000)
-	m.Advance(time.Second)
+	held := m.holdsOnTrust()
 	m.Mine(12)
-	require.Equal(t, op.Unavailable, rig.Ask[op.Error](m.phone, &op.SettleInvoice{Preimage: held.Preimage}).Code)
+	require.Equal(t, op.Unavailable, rig.Ask[op.Error](m.phone, &op.SettleInvoice{Preimage: held}).Code)
 }
 
 func TestAFundingWithoutTheChannelsOutputEndsItAndItsHeldPayments(t *testing.T) {
 	for _, index := range []uint32{1, 50} {
 		m := newMarket(t)
 		m.succeeds(m.invoice(firstAmount))
-		end := m.Ends(m.phone, m.hub, m.sold()[0].Funding)
-		held := end.Far.Hold(end, 1_000_000)
-		m.Advance(time.Second)
+		held := m.holdsOnTrust()
 		m.phone.Tamper(func(c *channel.Channel) { c.Funding.OutPoint.Index = index })
 		m.Mine(1)
 		require.Equal(t, op.ChannelForceClosing, m.phone.Channels()[0].Status)
-		require.Equal(t, op.InvoiceCancelled, rig.Ask[op.Invoice](m.phone, &op.GetInvoice{Hash: held.Preimage.Hash()}).Status)
+		require.Equal(t, op.InvoiceCancelled, rig.Ask[op.Invoice](m.phone, &op.GetInvoice{Hash: held.Hash()}).Status)
 	}
 }
 

@@ -4,8 +4,9 @@ import (
 	"slices"
 	"sync"
 
-	"harborlane.example/spliced/internal/lnwire"
-	"harborlane.example/spliced/internal/peer"
+	"harborlane.example/spliced/internal/bolt/lnwire"
+	"harborlane.example/spliced/internal/contract/group"
+	"harborlane.example/spliced/internal/network/peer"
 	"harborlane.example/spliced/internal/sys/prefetch"
 )
 
@@ -98,7 +99,7 @@ func (o *outbox) effected() {
 
 // sender writes to a shard's peers.
 type sender struct {
-	gate interface{ After(func()) }
+	gate interface{ Emit(any, func()) }
 	// writing is shown each peer that may have something to be sent, and may add to the write.
 	writing func(*remote)
 	// outbox is nil until the Step writes to a peer.
@@ -117,7 +118,7 @@ func (s *sender) finish(e *peer.Received) {
 	o := s.stepOutbox()
 	if len(o.read) == 0 {
 		o.effects++
-		s.gate.After(o.giveBack)
+		s.gate.Emit(group.Free{}, o.giveBack)
 	}
 	o.read = append(o.read, e)
 }
@@ -133,7 +134,7 @@ func (s *sender) flush(r *remote) {
 	o.writes = append(o.writes, write{r.link, len(o.messages), len(o.messages) + len(out)})
 	o.messages = append(o.messages, out...)
 	o.effects++
-	s.gate.After(o.next)
+	s.gate.Emit(&r.conn.Out, o.next)
 	r.conn.Sent()
 }
 

@@ -4,11 +4,11 @@ import (
 	"slices"
 	"time"
 
-	"harborlane.example/spliced/internal/channel"
-	"harborlane.example/spliced/internal/format"
-	"harborlane.example/spliced/internal/htlc"
-	"harborlane.example/spliced/internal/ln"
-	"harborlane.example/spliced/internal/recovery"
+	"harborlane.example/spliced/internal/base/ln"
+	"harborlane.example/spliced/internal/contract/htlc"
+	"harborlane.example/spliced/internal/groups/recovery/channels"
+	"harborlane.example/spliced/internal/money/recovery"
+	"harborlane.example/spliced/internal/protocol/channel"
 )
 
 // This file is what the switch needs of the channels, so that an override of one shard loses no forward.
@@ -22,9 +22,9 @@ func (l *links) Awaited() (all []htlc.Incoming) {
 }
 
 // Review implements htlcswitch.Channels. Whichever channel a forward names, it may have gone by one that is younger than the disk.
-func (l *links) Review(o htlc.Offer) {
+func (l *links) Review(o htlc.Outgoing) {
 	choices := l.choices(o.Channel, o.Peer)
-	if anyKnows(choices, o) || l.doubted.repeated(o.Origin) != nil {
+	if anyKnows(choices, o) || l.recovery.Doubted.Repeated(o.Origin) != nil {
 		return
 	}
 	(*shard)(l).doubt(choices, o)
@@ -32,29 +32,29 @@ func (l *links) Review(o htlc.Offer) {
 		o.Channel = choices[0].Alias
 	}
 	o.Peer = l.payeeOf(o.Channel)
-	mayHaveEnded := format.Active() >= 8 && htlc.IsPlainForward(o.Origin) && !l.mayLackChannels(choices)
-	l.doubted.add(&doubtedPart{Offer: o, Repeated: true, MayHaveEnded: mayHaveEnded})
+	mayHaveEnded := htlc.IsPlainForward(o.Origin) && !l.mayLackChannels(choices)
+	l.recovery.Doubted.Add(&channels.DoubtedPart{Offer: o, Repeated: true, MayHaveEnded: mayHaveEnded})
 }
 
 // isReviewed reports whether a doubtful offer is one for Review, which stores it under one of its payee's channels.
-func isReviewed(o *htlc.Offer, choices []*entry) bool {
-	return o.Origin[0] == htlc.OriginForward || o.Origin[0] == htlc.OriginRelay && len(choices) > 0 && format.Active() >= 8
+func isReviewed(o *htlc.Outgoing, choices []*entry) bool {
+	return o.Origin[0] == htlc.OriginForward || o.Origin[0] == htlc.OriginRelay && len(choices) > 0
 }
 
 // reviewPart is Review for an offer that names an order. If the order has been forgotten, any channel may be carrying it.
-func (l *links) reviewPart(o htlc.Offer) {
+func (l *links) reviewPart(o htlc.Outgoing) {
 	payee, _, known := l.seller.Order(o.Channel)
 	carriers := l.table.Active()
 	if known {
 		carriers = l.choices(0, payee)
 	}
 	if !l.seller.Holds(&o) && !anyKnows(carriers, o) {
-		l.doubted.doubtPart(payee, o)
+		l.recovery.Doubted.Doubt(payee, o)
 	}
 }
 
 // anyKnows reports whether one of the channels will answer for an offer, or has.
-func anyKnows(channels []*entry, o htlc.Offer) bool {
+func anyKnows(channels []*entry, o htlc.Outgoing) bool {
 	return slices.ContainsFunc(channels, func(e *entry) bool { return channel.KnowsOffer(e.Channel, o.Origin) || carries(e, o) })
 }
 

@@ -3,9 +3,9 @@ package shard
 import (
 	"time"
 
-	"harborlane.example/spliced/internal/groups/group"
-	"harborlane.example/spliced/internal/lnwire"
-	"harborlane.example/spliced/internal/lsps"
+	"harborlane.example/spliced/internal/bolt/lnwire"
+	"harborlane.example/spliced/internal/bolt/lsps"
+	"harborlane.example/spliced/internal/contract/group"
 )
 
 // Some messages cost us far more than their sender, and can be sent again without end. A peer pays for those in
@@ -115,6 +115,7 @@ func (s *shard) affords(r *remote, message lnwire.Message) bool {
 	}
 	work := e.Work(message)
 	if !s.intake.strain.Admits(work) {
+		s.intake.strained = true
 		return false
 	}
 	if e.free() {
@@ -131,7 +132,7 @@ func (s *shard) affords(r *remote, message lnwire.Message) bool {
 
 func goesWithPayments(m lnwire.Message) bool {
 	switch m.(type) {
-	case *lnwire.AdmissionRequest, *lnwire.AdmissionReply, *lnwire.Overload, *lnwire.Throttle:
+	case *lnwire.AdmissionRequest, *lnwire.AdmissionReply, *lnwire.Overload:
 		return true
 	}
 	return false

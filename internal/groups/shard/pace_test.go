@@ -7,12 +7,12 @@ import (
 	"testing"
 	"time"
 
-	"harborlane.example/spliced/internal/groups/keyspace"
-	"harborlane.example/spliced/internal/htlc"
+	"harborlane.example/spliced/internal/base/ln"
+	"harborlane.example/spliced/internal/bolt/lnwire"
+	"harborlane.example/spliced/internal/contract/htlc"
+	"harborlane.example/spliced/internal/contract/keyspace"
+	"harborlane.example/spliced/internal/contract/op"
 	"harborlane.example/spliced/internal/lab/rig"
-	"harborlane.example/spliced/internal/ln"
-	"harborlane.example/spliced/internal/lnwire"
-	"harborlane.example/spliced/internal/op"
 )
 
 func TestALongReasonIsNotPassedOn(t *testing.T) {

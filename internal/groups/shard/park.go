@@ -6,15 +6,15 @@ import (
 	"slices"
 	"time"
 
-	"harborlane.example/spliced/internal/channel"
-	"harborlane.example/spliced/internal/codec"
-	"harborlane.example/spliced/internal/format"
-	"harborlane.example/spliced/internal/groups/group"
-	"harborlane.example/spliced/internal/groups/keyspace"
+	"harborlane.example/spliced/internal/base/codec"
+	"harborlane.example/spliced/internal/base/ln"
+	"harborlane.example/spliced/internal/contract/group"
+	"harborlane.example/spliced/internal/contract/htlc"
+	"harborlane.example/spliced/internal/contract/keyspace"
+	"harborlane.example/spliced/internal/contract/op"
 	"harborlane.example/spliced/internal/groups/shard/service"
-	"harborlane.example/spliced/internal/htlc"
-	"harborlane.example/spliced/internal/ln"
-	"harborlane.example/spliced/internal/op"
+	"harborlane.example/spliced/internal/protocol/channel"
+	"harborlane.example/spliced/internal/protocol/channel/events"
 )
 
 // The most payments that wait for one channel, and in one shard. Further ones are refused at once.
@@ -33,7 +33,7 @@ type parked struct {
 	serial uint64
 	// until ends the hold. It is zero during the probe.
 	until time.Time
-	offer htlc.Offer
+	offer htlc.Outgoing
 
 	// hinted is the channel that the payer named, which tells a new attempt from the next hint of the same one.
 	hinted ln.ShortID
@@ -51,7 +51,7 @@ func (p *parked) Walk(w *codec.Walker) {
 	codec.Number(w, &p.serial)
 	w.Time(&p.until)
 	p.offer.Walk(w)
-	if w.More(p.hinted != p.offer.Channel && format.Active() >= 8) {
+	if w.More(p.hinted != p.offer.Channel) {
 		codec.Number(w, &p.hinted)
 	}
 }
@@ -90,7 +90,7 @@ func (s *parking) addParked(p *parked, r *remote) {
 }
 
 // start follows the loading of the channels. doubt takes over the payments that may have been made in a state that we have lost.
-func (s *parking) start(registry *service.Registry, doubt func([]*entry, htlc.Offer) bool) {
+func (s *parking) start(registry *service.Registry, doubt func([]*entry, htlc.Outgoing) bool) {
 	registry.OnStep(service.Prepare, func() (due time.Time) {
 		s.releaseParked(s.table.ready)
 		s.expireParked()
@@ -135,7 +135,7 @@ func (s *parking) holdEnds() time.Time {
 
 // park stores a payment, unless that would make more than most for its channel. If the payment names a channel, it
 // waits for this one instead.
-func (s *parking) park(e *entry, o htlc.Offer, until time.Time, most int) bool {
+func (s *parking) park(e *entry, o htlc.Outgoing, until time.Time, most int) bool {
 	r, hinted := e.remote, o.Channel
 	if hinted != 0 {
 		o.Channel = e.Alias
@@ -158,7 +158,7 @@ func (s *parking) park(e *entry, o htlc.Offer, until time.Time, most int) bool {
 
 // doubted returns a channel that would take a payment although its peer may be suspended, or nil. A phone
 // takes its hub on trust: the link finds out about a silent machine, and each payment would pay for the probe.
-func (s *parking) doubted(choices []*entry, o htlc.Offer, shortExpiry bool) *entry {
+func (s *parking) doubted(choices []*entry, o htlc.Outgoing, shortExpiry bool) *entry {
 	r := choices[0].remote
 	if !s.Coordinator && !htlc.IsForward(o.Origin) || r.link == nil || s.liveness.heardLately(r) && (!shortExpiry || s.releasing) {
 		return nil
@@ -172,7 +172,7 @@ func (s *parking) doubted(choices []*entry, o htlc.Offer, shortExpiry bool) *ent
 }
 
 // awaitAnswer keeps a payment from being signed to a quiet peer, since it could not be taken back.
-func (s *parking) awaitAnswer(e *entry, o htlc.Offer) *op.Error {
+func (s *parking) awaitAnswer(e *entry, o htlc.Outgoing) *op.Error {
 	s.liveness.probe(e.remote)
 	switch {
 	case s.liveness.silent(e.remote) && !s.hold(e, o):
@@ -188,7 +188,7 @@ const roomWithin = 400 * time.Millisecond
 
 // awaitRoom keeps a forward for a full channel until the round of signatures that is under way has ended. It could not be
 // signed sooner anyway, and each round makes room. A refusal would cost the payer two rounds and a new attempt.
-func (s *parking) awaitRoom(e *entry, o htlc.Offer) bool {
+func (s *parking) awaitRoom(e *entry, o htlc.Outgoing) bool {
 	if o.WaitingSince.IsZero() {
 		o.WaitingSince = s.shared.Now
 	}
@@ -198,8 +198,8 @@ func (s *parking) awaitRoom(e *entry, o htlc.Offer) bool {
 
 // hold keeps a payment for a peer that is asleep and raises a wake, if it may. A payer that retried
 // instead would cost us a whole round of commitments each time.
-func (s *parking) hold(e *entry, o htlc.Offer) bool {
-	if e.Status() != op.ChannelOpen || !e.Online() && (s.HoldFor <= 0 || !htlc.IsForward(o.Origin)) || s.heldElsewhere(e.remote, o) {
+func (s *parking) hold(e *entry, o htlc.Outgoing) bool {
+	if e.Status() != op.ChannelOpen || !e.Online() && (s.HoldFor <= 0 || !s.Coordinator && !htlc.IsForward(o.Origin)) || s.heldElsewhere(e.remote, o) {
 		return false
 	}
 	if s.Named.Routes(e.Peer) { // It cannot be woken, and the payer may have another route.
@@ -213,6 +213,11 @@ func (s *parking) hold(e *entry, o htlc.Offer) bool {
 	}
 	s.wake(e, op.Wake{Reason: op.WakePayment, Hash: o.Hash, Amount: o.Amount, Until: until})
 	return waits
+}
+
+// takeBack reports whether an offer that was unsigned when its connection ended waits for the next one.
+func (s *parking) takeBack(e *entry, ended *events.Ended) bool {
+	return s.awaitReconnection(e, *ended.Unsigned) || ended.MayWait && s.hold(e, *ended.Unsigned)
 }
 
 // lapse is a hold that has run out.
@@ -229,7 +234,7 @@ func (l lapse) recent(now time.Time) bool { return now.Sub(l.at).Abs() <= nextRo
 
 // heldElsewhere reports whether a payment has just had its wait, for another channel of the same peer. A new
 // attempt begins with the same channel, and waits again.
-func (s *parking) heldElsewhere(r *remote, o htlc.Offer) bool {
+func (s *parking) heldElsewhere(r *remote, o htlc.Outgoing) bool {
 	s.forgetLapses(r)
 	return slices.ContainsFunc(r.lapses, func(l lapse) bool { return l.hash == o.Hash && l.channel != o.Channel })
 }
@@ -238,7 +243,7 @@ func (s *parking) forgetLapses(r *remote) {
 	r.lapses = slices.DeleteFunc(r.lapses, func(l lapse) bool { return !l.recent(s.shared.Now) })
 }
 
-func (s *parking) unpark(p *parked) *htlc.Offer {
+func (s *parking) unpark(p *parked) *htlc.Outgoing {
 	o, r := p.offer, p.remote
 	s.env.Delete(p.key())
 	r.parked = slices.DeleteFunc(r.parked, func(q *parked) bool { return q == p })
@@ -264,7 +269,7 @@ func (s *parking) releaseParked(channels []*entry) {
 		}
 		for _, p := range slices.Clone(e.remote.parked) {
 			if p.offer.Onion != nil && !p.asking() && (p.offer.Channel == e.Alias || p.offer.Channel == 0) {
-				s.htlcSwitch.Offer(s.unpark(p))
+				s.htlcSwitch.AddHTLC(s.unpark(p))
 			}
 		}
 	}
@@ -284,7 +289,7 @@ func (s *parking) expireParked() {
 			hinted := p.hinted
 			o := s.unpark(p) // Its row's key has the channel that it waited for.
 			o.Channel = hinted
-			s.htlcSwitch.Offer(o)
+			s.htlcSwitch.AddHTLC(o)
 		}
 	}
 	for p := s.overdue(&s.held); p != nil; p = s.overdue(&s.held) {

@@ -1,12 +1,13 @@
 package shard_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
+	"harborlane.example/spliced/internal/bolt/lnwire"
+	"harborlane.example/spliced/internal/contract/op"
 	"harborlane.example/spliced/internal/lab/rig"
-	"harborlane.example/spliced/internal/lnwire"
-	"harborlane.example/spliced/internal/op"
 )
 
 const holdFor = 20 * time.Second
@@ -51,6 +52,43 @@ func TestAPaymentWaitsForASleepingPhoneThroughACrash(t *testing.T) {
 	})
 }
 
+func TestTheHubsOwnPaymentWaitsForASleepingPhoneThroughACrash(t *testing.T) {
+	t.Parallel()
+	rig.Sweep(t, 10, func(t *testing.T, n int) bool {
+		w, hub, _, b := asleep(t)
+		p := b.Far.Pay(b, some)
+		w.Advance(holdFor / 2)
+		w.Must(p.Answer == nil, "it is held", p.Answer)
+		rig.Equal(w, "wakes", wakes(hub, b, op.WakePayment), 1)
+
+		struck := w.AtTurn(n, func() {
+			hub.Crash()
+			b.Wire.Connect()
+		})
+		b.Wire.Connect()
+		w.Advance(2 * holdFor)
+		w.BeforeTurn = nil
+		if *struck { // the caller repeats its call
+			p.Call = b.Far.Call(p.Request)
+		}
+		p.Succeeds()
+		b.Agree(0)
+		b.Owns(half + some)
+		rig.Equal(w, "parked payments", len(b.Far.Shard().Keys("W")), 0)
+		return *struck
+	})
+}
+
+func TestTheHubsOwnPaymentFailsWhenItsPayeeStaysAway(t *testing.T) {
+	w, _, _, b := asleep(t)
+	p := b.Far.Pay(b, some)
+	w.Advance(holdFor + time.Second)
+	p.Fails(op.PeerOffline)
+	b.Wire.Connect()
+	w.Advance(time.Second)
+	rig.Equal(w, "HTLCs sent to the phone", adds(b), 0)
+}
+
 func TestTheWaitForASleepingPhoneIsBounded(t *testing.T) {
 	w, hub, a, b := asleep(t)
 	var payments []*rig.Payment
@@ -81,4 +119,37 @@ func TestALeaderWhoseClockIsBehindHoldsAPaymentNoLonger(t *testing.T) {
 	hub.Failover(b.Far.Shard())
 	w.Advance(holdFor + time.Second)
 	p.Fails(op.PeerOffline)
+}
+
+func TestAForwardThatIsUnsignedWhenItsPayeeLeavesIsHeldOnce(t *testing.T) {
+	for name, leavesAgain := range map[string]bool{"it returns": false, "it leaves again": true} {
+		t.Run(name, func(t *testing.T) {
+			w, hub, a, b := apartOn(t, rig.Options{Shards: 2, HoldFor: holdFor})
+			// The hub cannot sign the second payment while it lacks the revocation for the first.
+			b.Out.HoldAt(lnwire.TypeRevokeAndAck)
+			first := a.Pay(b, some)
+			w.Run()
+			second := a.Pay(b, 2*some)
+			w.Run()
+			rig.Equal(w, "HTLCs in the channel", b.Far.View().HTLCs, 2)
+			b.Wire.Cut()
+			w.Advance(time.Second)
+			woken := slices.ContainsFunc(rig.Events[op.Wake](hub), func(e *op.Wake) bool { return e.Reason == op.WakePayment && e.Amount == 2*some })
+			w.Must(woken, "the hub asks to wake the payee")
+
+			b.Out.Release()
+			if !leavesAgain {
+				b.Wire.Connect()
+				first.Succeeds()
+				second.Succeeds()
+				return
+			}
+			b.Out.HoldAt(lnwire.TypeRevokeAndAck)
+			b.Wire.Connect()
+			w.Run()
+			b.Wire.Cut()
+			w.Advance(time.Second)
+			w.Must(second.Failure() != nil && second.Failure().Code == op.PeerOffline, "it waits no second time")
+		})
+	}
 }

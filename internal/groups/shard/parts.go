@@ -4,10 +4,11 @@ import (
 	"bytes"
 	"slices"
 
-	"harborlane.example/spliced/internal/channel"
-	"harborlane.example/spliced/internal/htlc"
-	"harborlane.example/spliced/internal/ln"
-	"harborlane.example/spliced/internal/op"
+	"harborlane.example/spliced/internal/base/ln"
+	"harborlane.example/spliced/internal/contract/htlc"
+	"harborlane.example/spliced/internal/contract/op"
+	"harborlane.example/spliced/internal/groups/recovery/channels"
+	"harborlane.example/spliced/internal/protocol/channel"
 )
 
 // Outlets implements htlcswitch.Channels.
@@ -27,11 +28,11 @@ func (l *links) MayRelay(alias ln.ShortID, id uint64) bool {
 }
 
 // PeerOf implements htlcswitch.Channels.
-func (l *links) PeerOf(alias ln.ShortID) (peer ln.NodeID, open bool) {
-	if e := l.table.Use(alias); e != nil {
-		return e.Peer, e.Status() == op.ChannelOpen
+func (l *links) PeerOf(alias ln.ShortID) ln.NodeID {
+	if e := l.table.Get(alias); e != nil {
+		return e.Peer
 	}
-	return peer, false
+	return channel.PeerOfClosed(l.env, alias)
 }
 
 // Unseen implements htlcswitch.Channels.
@@ -46,5 +47,5 @@ func (l *links) CarriesPartOf(payment htlc.PaymentID) bool {
 	isPart := func(origin []byte) bool { return bytes.HasPrefix(origin, prefix) }
 	return slices.ContainsFunc(l.table.Active(), func(e *entry) bool { return channel.OwesOutcome(e.Channel, isPart) }) ||
 		slices.ContainsFunc(l.parking.all(), func(p *parked) bool { return isPart(p.offer.Origin) }) ||
-		slices.ContainsFunc(l.doubted.parts, func(p *doubtedPart) bool { return p.Repeated && isPart(p.Offer.Origin) })
+		slices.ContainsFunc(l.recovery.Doubted.All(), func(p *channels.DoubtedPart) bool { return p.Repeated && isPart(p.Offer.Origin) })
 }

@@ -4,13 +4,13 @@ import (
 	"testing"
 	"time"
 
-	"harborlane.example/spliced/internal/bolt3"
-	"harborlane.example/spliced/internal/htlc"
+	"harborlane.example/spliced/internal/base/ln"
+	"harborlane.example/spliced/internal/bolt/bolt3"
+	"harborlane.example/spliced/internal/bolt/lnwire"
+	"harborlane.example/spliced/internal/contract/htlc"
+	"harborlane.example/spliced/internal/contract/op"
 	"harborlane.example/spliced/internal/lab/openbugs"
 	"harborlane.example/spliced/internal/lab/rig"
-	"harborlane.example/spliced/internal/ln"
-	"harborlane.example/spliced/internal/lnwire"
-	"harborlane.example/spliced/internal/op"
 )
 
 var dearer = ln.Policy{BaseFee: 2000, FeePPM: 101, ExpiryDelta: rig.Policy.ExpiryDelta + 20}

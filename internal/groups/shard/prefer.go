@@ -1,15 +1,15 @@
 package shard
 
 import (
-	"harborlane.example/spliced/internal/groups/group"
-	"harborlane.example/spliced/internal/peer"
+	"harborlane.example/spliced/internal/contract/group"
+	"harborlane.example/spliced/internal/network/peer"
 )
 
 // vouch keeps a full machine from closing a peer's link to make room. It waits at the gate, since a relay is told.
 func (s *shard) vouch(r *remote) {
 	if link := r.link; link != nil {
 		r.vouched = true
-		s.env.After(func() { peer.Vouch(link) })
+		s.env.Emit(group.Free{}, func() { peer.Vouch(link) })
 	}
 }
 

@@ -4,18 +4,18 @@ import (
 	"iter"
 	"slices"
 
-	"harborlane.example/spliced/internal/groups/group"
-	"harborlane.example/spliced/internal/groups/mail"
-	"harborlane.example/spliced/internal/htlcswitch"
-	"harborlane.example/spliced/internal/lnwire"
-	"harborlane.example/spliced/internal/peer"
+	"harborlane.example/spliced/internal/bolt/lnwire"
+	"harborlane.example/spliced/internal/contract/group"
+	"harborlane.example/spliced/internal/groupkit/mail"
+	"harborlane.example/spliced/internal/network/peer"
+	"harborlane.example/spliced/internal/protocol/htlcswitch"
 	"harborlane.example/spliced/internal/sys/prefetch"
 )
 
 // A hub's channels fit no cache, and one that is read field by field waits for memory some thirty times.
 // So a Step first asks for all that it will use, one level of pointers at a time, and waits once for each
-// level. It asks again after each of the curve's turns, which push about half of it out. Nothing here
-// changes a result. See journal/cache-misses.md.
+// level. It asks again after a turn of the curve, which pushes about half of it out. Nothing here
+// changes a result. See journal/cache-misses.md and journal/one-load-for-a-visit.md.
 
 // warmEvents is for the shard itself, and what it needs to queue these events.
 func (s *shard) warmEvents(events []any) {
@@ -24,6 +24,7 @@ func (s *shard) warmEvents(events []any) {
 		prefetch.Behind(event)
 	}
 	prefetch.Value(s.htlcSwitch)
+	prefetch.Value(s.recovery)
 	s.box.Prefetch()
 	for _, event := range events {
 		switch e := event.(type) {
@@ -37,7 +38,7 @@ func (s *shard) warmEvents(events []any) {
 	for _, event := range events {
 		switch e := event.(type) {
 		case *peer.Received:
-			prefetch.Value(s.peers[e.Link.Peer()])
+			s.peers[e.Link.Peer()].prefetch()
 			for _, m := range e.Messages {
 				prefetch.Behind(m)
 			}
@@ -47,15 +48,17 @@ func (s *shard) warmEvents(events []any) {
 	}
 }
 
-// warmArrivals is for the channels that messages and letters are about.
-func (s *shard) warmArrivals(arrivals []arrival) {
+// warmInput is for the channels that the messages of some peers, and the letters among some arrivals, are about.
+func (s *shard) warmInput(peers []*remote, arrivals []arrival) {
 	const fewChannels = 4 // of one peer, whose messages may be about any of them
 	list := s.warming
+	for _, r := range peers {
+		if len(r.unread) != 1 || !onlyAsks(r.unread[0]) {
+			list = append(list, r.channels[:min(len(r.channels), fewChannels)]...)
+		}
+	}
 	for _, a := range arrivals {
-		if a.peer != nil {
-			if len(a.peer.unread) != 1 || !onlyAsks(a.peer.unread[0]) {
-				list = append(list, a.peer.channels[:min(len(a.peer.channels), fewChannels)]...)
-			}
+		if a.mail == nil {
 			continue
 		}
 		for _, letter := range mail.Letters(a.mail) {
@@ -64,25 +67,23 @@ func (s *shard) warmArrivals(arrivals []arrival) {
 			}
 		}
 	}
-	list = distinct(list)
-	warm(list)
+	s.warm(list)
 	s.warming = emptied(list)
 }
 
-// distinct drops the repeats from a list, since a busy channel has many letters.
-func distinct(list []*entry) []*entry {
-	prefetch.All(list)
-	kept := list[:0]
+// warm is for channels that will be given input, advanced or saved. It skips those that are still in the cache, which is
+// taken to last until the Step ends or waits for the curve.
+func (s *shard) warm(list []*entry) {
+	stay := uint32(s.liveness.steps)<<16 + s.shared.Curve.Waits()
+	prefetch.Heads(list, 1)
+	cold := s.cold
 	for _, e := range list {
-		if !e.isRepeat {
-			e.isRepeat, kept = true, append(kept, e)
+		if e.warmedIn != stay {
+			e.warmedIn, cold = stay, append(cold, e)
 		}
 	}
-	for _, e := range kept {
-		e.isRepeat = false
-	}
-	clear(list[len(kept):])
-	return kept
+	warm(cold)
+	s.cold = emptied(cold)
 }
 
 // warmChannels is for a look at the channels.
@@ -93,7 +94,7 @@ func warmChannels(list []*entry) {
 		prefetch.First(e.remote)
 	}
 	for _, e := range list {
-		prefetch.Value(e.Channel)
+		e.Prefetch()
 	}
 }
 
@@ -110,11 +111,11 @@ func warmed(list []*entry) iter.Seq[*entry] {
 	}
 }
 
-// warm is for channels that will be given input, advanced and saved.
+// warm loads channels with their peers and their HTLCs.
 func warm(list []*entry) {
 	warmChannels(list)
 	for _, e := range list {
-		prefetch.Value(e.remote)
+		e.remote.prefetch()
 		e.PrefetchParts()
 		prefetch.Value(e.remote.conn)
 	}

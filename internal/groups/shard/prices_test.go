@@ -7,13 +7,13 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"harborlane.example/spliced/internal/base/ln"
+	"harborlane.example/spliced/internal/bolt/lsps"
 	"harborlane.example/spliced/internal/chain/chaintest"
-	"harborlane.example/spliced/internal/channel"
-	"harborlane.example/spliced/internal/groups/group/grouptest"
+	"harborlane.example/spliced/internal/contract/group/grouptest"
+	"harborlane.example/spliced/internal/contract/op"
 	"harborlane.example/spliced/internal/lab/rig"
-	"harborlane.example/spliced/internal/ln"
-	"harborlane.example/spliced/internal/lsps"
-	"harborlane.example/spliced/internal/op"
+	"harborlane.example/spliced/internal/protocol/channel"
 )
 
 var satsPerVByte = []ln.FeeRate{1, 5, 20, 150, 500}
@@ -170,11 +170,12 @@ func TestASaleMayAlwaysSpendCoinsOfThePoolsSize(t *testing.T) {
 	m.succeeds(pay)
 }
 
-func TestAChannelThatWasBoughtUnderFormat7TakesOrdinaryPayments(t *testing.T) {
+func TestAChannelThatWasBoughtUnderFormat8TakesPaymentsOnlyOnTrust(t *testing.T) {
 	m := newMarket(t)
 	m.succeeds(m.invoice(firstAmount))
-	m.phone.Tamper(func(c *channel.Channel) { c.Opening.ZeroConf.Bought = false })
+	m.phone.Tamper(func(c *channel.Channel) { c.Opening.ZeroConf.Bought = true })
 	m.Heal()
 	m.Advance(5 * time.Second)
-	require.True(t, m.paysPlainly())
+	require.False(t, m.paysPlainly())
+	require.True(t, m.paysOnTrust(1_000_000))
 }

@@ -1,17 +1,14 @@
 package shard_test
 
 import (
-	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
-	"harborlane.example/spliced/internal/format"
-	"harborlane.example/spliced/internal/groups/keyspace"
-	"harborlane.example/spliced/internal/lab/openbugs"
+	"harborlane.example/spliced/internal/contract/op"
 	"harborlane.example/spliced/internal/lab/rig"
-	"harborlane.example/spliced/internal/op"
+	"harborlane.example/spliced/internal/protocol/channel"
 )
 
 func TestAPeersProofHaltsEveryGroupOnce(t *testing.T) {
@@ -88,46 +85,27 @@ func TestAProofAgainstAStateThatWasAgreedSinceHaltsAgain(t *testing.T) {
 	}
 }
 
-func TestAProofFromBeforeAnUpgradeIsFinalHaltsThen(t *testing.T) {
-	rig.InOwnProcess(t, func() { require.True(t, haltsAtFormat8(t, 0, nil)) })
-}
+// Under format 7 a node stored a proof with its channel, and did not act on it.
+func TestAProofThatAnEarlierReleaseStoredHaltsAtTheStart(t *testing.T) {
+	for name, blocksWhileStopped := range map[string]int{"at once": 0, "after its channel's close has ended": 2200} {
+		t.Run(name, func(t *testing.T) {
+			w, hub, phones := rig.Star(t, 1, 1, rig.Options{})
+			halted := func() bool { return hub.Control().Ask(&op.GetRecovery{}).(*op.Recovery).Halted }
+			hub.Tamper(func(c *channel.Channel) { c.Guard.Testified = true })
+			snapshot := hub.Backup()
+			w.Heal()
+			phones[0].Pay(phones[0].Far, 10_000_000).Succeeds()
+			hub.Restore(snapshot)
+			phones[0].Wire.Connect()
+			w.Advance(5 * time.Second)
+			w.Mine(min(blocksWhileStopped, 10))
+			require.False(t, halted())
 
-func TestAProofOutlastsItsChannelsCloseUntilAnUpgradeIsFinal(t *testing.T) {
-	rig.InOwnProcess(t, func() { require.True(t, haltsAtFormat8(t, 2200, nil)) })
-}
-
-// 0.4.0 deleted the closed channel's rows, which this release keeps.
-func TestOpenBugAProofWhoseChannelWasArchivedHaltsNothing(t *testing.T) {
-	rig.InOwnProcess(t, func() {
-		halted := haltsAtFormat8(t, 2200, func(e *rig.End, disk rig.Disk) {
-			rows := disk[slices.Index(e.Groups, e.Shard())]
-			rows.Drop(keyspace.Channels)
-			rows.Drop(keyspace.LoadedChannels)
+			hub.Stop()
+			w.Mine(blocksWhileStopped)
+			hub.Tamper(func(c *channel.Channel) { c.Guard.Testified = false })
+			w.Advance(5 * time.Second)
+			require.True(t, halted())
 		})
-		openbugs.Expect(t, "disks-5", halted, "a hub that a peer has proved stale halts")
-	})
-}
-
-// haltsAtFormat8 has a peer prove a hub stale so many blocks before that.
-func haltsAtFormat8(t *testing.T, blocks int, archive func(*rig.End, rig.Disk)) bool {
-	format.Activate(7)
-	w, hub, phones := rig.Star(t, 1, 1, rig.Options{})
-	snapshot := hub.Backup()
-	phones[0].Pay(phones[0].Far, 10_000_000).Succeeds()
-	hub.Restore(snapshot)
-	phones[0].Wire.Connect()
-	w.Advance(5 * time.Second)
-	w.Mine(min(blocks, 10))
-	w.Mine(blocks)
-	if blocks > 0 {
-		disk := hub.Backup()
-		if archive != nil {
-			archive(phones[0].Far, disk)
-		}
-		hub.Restore(disk)
-		w.Mine(1)
 	}
-	format.Activate(8)
-	w.Mine(1)
-	return hub.Control().Ask(&op.GetRecovery{}).(*op.Recovery).Halted
 }

@@ -1,8 +1,8 @@
 package shard
 
 import (
-	"harborlane.example/spliced/internal/groups/keyspace"
-	"harborlane.example/spliced/internal/groups/letters"
+	"harborlane.example/spliced/internal/contract/keyspace"
+	"harborlane.example/spliced/internal/protocol/letters"
 )
 
 var proposedKey = []byte(keyspace.Proposed)

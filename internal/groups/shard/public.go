@@ -3,15 +3,15 @@ package shard
 import (
 	"cmp"
 
-	"harborlane.example/spliced/internal/channel"
-	"harborlane.example/spliced/internal/channel/events"
-	"harborlane.example/spliced/internal/codec"
-	"harborlane.example/spliced/internal/groups/keyspace"
-	"harborlane.example/spliced/internal/groups/letters"
+	"harborlane.example/spliced/internal/base/codec"
+	"harborlane.example/spliced/internal/base/ln"
+	"harborlane.example/spliced/internal/bolt/lnwire"
+	"harborlane.example/spliced/internal/contract/keyspace"
+	"harborlane.example/spliced/internal/contract/op"
 	"harborlane.example/spliced/internal/groups/shard/service"
-	"harborlane.example/spliced/internal/ln"
-	"harborlane.example/spliced/internal/lnwire"
-	"harborlane.example/spliced/internal/op"
+	"harborlane.example/spliced/internal/protocol/channel"
+	"harborlane.example/spliced/internal/protocol/channel/events"
+	"harborlane.example/spliced/internal/protocol/letters"
 )
 
 // publicChannels is the service that joins the channels' announcements to the node's, and to this machine's graph.

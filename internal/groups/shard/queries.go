@@ -4,28 +4,32 @@ import (
 	"cmp"
 	"slices"
 
-	"harborlane.example/spliced/internal/channel"
-	"harborlane.example/spliced/internal/channel/splicing"
-	"harborlane.example/spliced/internal/codec"
-	"harborlane.example/spliced/internal/groups/group"
+	"harborlane.example/spliced/internal/base/codec"
+	"harborlane.example/spliced/internal/base/ln"
+	"harborlane.example/spliced/internal/contract/group"
+	"harborlane.example/spliced/internal/contract/op"
 	"harborlane.example/spliced/internal/groups/shard/service"
-	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/network/named"
-	"harborlane.example/spliced/internal/op"
+	"harborlane.example/spliced/internal/protocol/channel"
+	"harborlane.example/spliced/internal/protocol/channel/splicing"
 )
 
 // queries is the service that answers the requests which read many things and change none.
 type queries struct {
 	*host
+	// towerDuty reports whether the watchtower is about to answer.
+	towerDuty func() bool
 	strangers *strangers
 	// doubts says why the balance may be incomplete.
-	doubts func() op.Doubts
+	doubts    func() op.Doubts
+	buyerDuty func() string
 }
 
 func (s *queries) start(r *service.Registry) {
 	service.Answer(r, s.totals)
 	service.Answer(r, s.census)
 	service.Answer(r, s.duty)
+	service.Answer(r, s.stake)
 	service.Answer(r, s.listPeers)
 	service.Answer(r, s.listChannels)
 	service.Answer(r, s.listSplices)
@@ -35,12 +39,17 @@ func (s *queries) start(r *service.Registry) {
 func (s *queries) totals(*op.GetTotals) *op.Totals {
 	totals := &op.Totals{Doubts: s.doubts(), Stale: s.blocks.Stale()}
 	totals.Add(new(s.pager.evicted.Totals()))
-	for e := range s.table.All() {
+	for e := range warmed(s.table.From(0)) {
 		if e.Listed() {
 			totals.Count(e.View())
 		}
 	}
 	return totals
+}
+
+// stake looks only at the active channels, since an idle one has no HTLC and a final funding.
+func (s *queries) stake(r *op.GetStake) *op.Stake {
+	return &op.Stake{AtRisk: slices.ContainsFunc(s.table.Active(), func(e *entry) bool { return channel.MayLose(e.Channel, r.Hash) })}
 }
 
 func (s *queries) listRows(r *op.ListRows, call *group.Call) {
@@ -71,7 +80,7 @@ func (s *queries) census(*op.GetCensus) *op.Census {
 	c.Evicted = s.pager.evicted.Len()
 	c.StrangerStake, c.PayeeStake = s.strangers.stakes()
 	c.RoutingPeers = publicChannels{s.host}.census()
-	for e := range s.table.All() {
+	for e := range warmed(s.table.From(0)) {
 		if e.Listed() {
 			c.Count(e.View())
 		}

@@ -7,10 +7,10 @@ import (
 
 	"github.com/btcsuite/btcd/wire/v2"
 
-	"harborlane.example/spliced/internal/channel"
-	"harborlane.example/spliced/internal/ln"
-	"harborlane.example/spliced/internal/lnwire"
-	"harborlane.example/spliced/internal/peer"
+	"harborlane.example/spliced/internal/base/ln"
+	"harborlane.example/spliced/internal/bolt/lnwire"
+	"harborlane.example/spliced/internal/network/peer"
+	"harborlane.example/spliced/internal/protocol/channel"
 )
 
 func (s *shard) received(e *peer.Received) {
@@ -32,23 +32,27 @@ func (s *shard) received(e *peer.Received) {
 	}
 }
 
-// read opens this Step's share of the letters, and gives its share of the messages to their channels.
+// read gives this Step's share of the messages to their channels, and opens its share of the letters.
+//
+// Whatever waits for the curve loses the cache. So the peers that will have to wait are read first, and the channels of
+// all other input are not loaded until that is over.
 func (s *shard) read() {
+	ranOut := s.intake.strained || s.charged >= stepPrice
 	arrivals := s.intake.take(s.shared.Now)
 	s.shared.Signing, s.charged = 0, 0
 	s.shared.Matching.Renew()
-	s.warmArrivals(arrivals)
-	for _, a := range arrivals {
-		if a.peer != nil {
-			s.reading = append(s.reading, a.peer)
-		} else {
-			s.box.Receive(a.mail, s.letter)
-		}
-	}
+	var first int
+	s.reading, first = readingOrder(s.reading, arrivals, ranOut)
 	if len(s.reading) > 0 {
 		s.admitter.beginReading()
 	}
-	s.shared.Curve.Each(len(s.reading), s.readOne)
+	s.readPeers(s.reading[:first], nil)
+	s.readPeers(s.reading[first:], arrivals)
+	for _, a := range arrivals {
+		if a.mail != nil {
+			s.box.Receive(a.mail, s.letter)
+		}
+	}
 	for _, r := range s.reading {
 		// A peer that has channels to advance is written to once, after that.
 		s.hangUpIfAsked(r)
@@ -58,6 +62,45 @@ func (s *shard) read() {
 	}
 	s.reading = emptied(s.reading)
 	s.asker.proceed()
+}
+
+// readingOrder appends the peers among some arrivals, with those that may wait for the curve first, and counts those. If the
+// last Step ran out of what it could afford, all count as such and keep their order. Otherwise the rest could be put off for good.
+func readingOrder(peers []*remote, arrivals []arrival, ranOut bool) (_ []*remote, first int) {
+	for _, a := range arrivals {
+		if a.peer != nil && (ranOut || a.peer.mayWait()) {
+			peers = append(peers, a.peer)
+		}
+	}
+	first = len(peers)
+	for _, a := range arrivals {
+		if a.peer != nil && !ranOut && !a.peer.mayWait() {
+			peers = append(peers, a.peer)
+		}
+	}
+	return peers, first
+}
+
+// mayWait reports whether a peer's unread input has more than updates and revocations, which need no curve with fixed keys.
+func (r *remote) mayWait() bool {
+	for _, e := range r.unread {
+		for _, m := range e.Messages {
+			switch m.(type) {
+			case *lnwire.RevokeAndAck, *lnwire.UpdateAddShort, *lnwire.UpdateAddHTLC, *lnwire.UpdateFulfillHTLC,
+				*lnwire.UpdateFailHTLC, *lnwire.AdmissionRequest:
+			default:
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// readPeers reads some peers side by side. It loads their channels together with those of the letters among next.
+func (s *shard) readPeers(peers []*remote, next []arrival) {
+	s.warmInput(peers, next)
+	s.readingNow = peers
+	s.shared.Curve.Each(len(peers), s.readOne)
 }
 
 // readPeer reads as much of a peer's input as the Step affords, and queues the peer again for the rest.
@@ -135,18 +178,11 @@ func (s *shard) dispatch(r *remote, message lnwire.Message) error {
 		if e := r.find(m.ID); e == nil || !e.Routing.IsPublic() {
 			return nil
 		}
-	case *lnwire.ChannelReestablish:
-		s.storage.noteCustody(r)
-		if e := r.find(m.ID); e == nil && !s.lost.spares(m) || e != nil && e.NeedsPeerToClose(m) {
-			s.lost.insist(r, m.ID)
-		}
-	case *lnwire.PaidHTLCs:
-		s.lost.heardOfHTLCs(r, m)
-		s.doubted.hearOfReceipts(r, m)
+	case *lnwire.ChannelReestablish, *lnwire.PaidHTLCs:
+		s.recovery.Hear(&r.recovery, m)
 	case *lnwire.Height:
-		s.storage.noteCustody(r)
 		s.survey.heardHeight(r, m)
-		s.doubted.noteGreeted(r, int32(m.Height))
+		s.recovery.Hear(&r.recovery, m)
 		return nil
 	case *lnwire.Warning:
 		s.complain(r, "warning from peer", "text", fmt.Sprintf("%.200q", m.Data))
@@ -156,7 +192,7 @@ func (s *shard) dispatch(r *remote, message lnwire.Message) error {
 		}
 		return nil
 	case *lnwire.Error:
-		s.storage.noteCustody(r)
+		s.recovery.Hear(&r.recovery, m)
 		for _, e := range r.channels {
 			if m.ID == (ln.ChannelID{}) || e.Named(m.ID) {
 				s.visit(e)
@@ -180,16 +216,11 @@ func (s *shard) dispatch(r *remote, message lnwire.Message) error {
 	}
 	e := r.find(m.Channel())
 	if e == nil {
-		s.lost.confessLoss(r, m)
-		e = standInFor(r, m)
-	}
-	if e == nil {
-		heard, passed := s.lost.receipts.hear(r, m), remoteStandIns{&s.lost}.passOn(r, m)
-		if heard || passed {
+		recovered := s.recovery.HearUnknown(&r.recovery, m)
+		if recovered == nil {
 			return nil
 		}
-		s.lost.answerUnknown(r, m)
-		return nil
+		e = s.table.Loaded(recovered.Alias)
 	}
 	s.table.Touch(e)
 	if err := e.Receive(m); err != nil {

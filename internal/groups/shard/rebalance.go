@@ -6,14 +6,13 @@ import (
 	"slices"
 	"time"
 
+	"harborlane.example/spliced/internal/base/codec"
+	"harborlane.example/spliced/internal/base/ln"
 	"harborlane.example/spliced/internal/chain"
-	"harborlane.example/spliced/internal/channel/splicing"
-	"harborlane.example/spliced/internal/codec"
-	"harborlane.example/spliced/internal/format"
-	"harborlane.example/spliced/internal/groups/keyspace"
+	"harborlane.example/spliced/internal/contract/keyspace"
+	"harborlane.example/spliced/internal/contract/op"
 	"harborlane.example/spliced/internal/groups/shard/service"
-	"harborlane.example/spliced/internal/ln"
-	"harborlane.example/spliced/internal/op"
+	"harborlane.example/spliced/internal/protocol/channel/splicing"
 )
 
 const (
@@ -32,7 +31,7 @@ type drift struct {
 	Channel ln.ShortID `cbor:"3,keyasint,omitzero"`
 	Key     string     `cbor:"4,keyasint,omitzero"`
 	Asked   time.Time  `cbor:"5,keyasint,omitzero"`
-	// Draining is remote.draining, for the next leader. It came with format 8.
+	// Draining is remote.draining, for the next leader.
 	Draining ln.ShortID `cbor:"6,keyasint,omitzero"`
 }
 
@@ -90,7 +89,7 @@ func (s rebalancer) review(r *remote, height int32) (changed bool) {
 		r.draining, d.Since = e, height
 		s.splice(e, amount, &d)
 	}
-	if r.draining != nil && format.Active() >= 8 {
+	if r.draining != nil {
 		d.Draining = r.draining.Alias
 	}
 	if d != was {

@@ -3,10 +3,10 @@ package shard
 import (
 	"bytes"
 
-	"harborlane.example/spliced/internal/htlc"
+	"harborlane.example/spliced/internal/contract/htlc"
 )
 
-// recallOnions asks for the onions of the forwards that were loaded and may yet be sent.
+// recallOnions asks for the onions of the HTLCs that were loaded and may yet be sent.
 func (s *shard) recallOnions() {
 	for _, e := range s.table.Active() {
 		for origin := range e.LostOnions() {

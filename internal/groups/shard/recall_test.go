@@ -2,13 +2,16 @@ package shard_test
 
 import (
 	"bytes"
+	"slices"
 	"testing"
 	"time"
 
-	"harborlane.example/spliced/internal/htlc"
+	"harborlane.example/spliced/internal/bolt/lnwire"
+	"harborlane.example/spliced/internal/contract/group/grouptest"
+	"harborlane.example/spliced/internal/contract/htlc"
+	"harborlane.example/spliced/internal/contract/keyspace"
+	"harborlane.example/spliced/internal/contract/op"
 	"harborlane.example/spliced/internal/lab/rig"
-	"harborlane.example/spliced/internal/lnwire"
-	"harborlane.example/spliced/internal/op"
 )
 
 // stored counts the hub's records that hold data.
@@ -140,6 +143,70 @@ func TestAParkedPaymentWaitsForItsOnion(t *testing.T) {
 	a.Far.Shard().Restart()
 	a.Wire.Reconnect()
 	w.Advance(time.Second)
+	p.Succeeds()
+	b.Owns(half + some)
+}
+
+// unheardOwn returns a payment of the hub's own whose payee has heard nothing, and the shard that has the payment.
+func unheardOwn(w *rig.World, hub *rig.Node, b *rig.End) (*rig.Payment, *grouptest.Group) {
+	b.Far.Out.Hold()
+	p := b.Far.Pay(b, some)
+	w.Run()
+	i := slices.IndexFunc(hub.Groups, func(g *grouptest.Group) bool { return len(g.Keys(keyspace.Payments)) > 0 })
+	w.Must(hub.Groups[i] != b.Far.Shard(), "the payment and its channel are on different shards")
+	return p, hub.Groups[i]
+}
+
+func TestAPayersOnionIsNotStoredAndIsBuiltAgainForANewLeader(t *testing.T) {
+	w, hub, _, b := apart(t)
+	p, _ := unheardOwn(w, hub, b)
+	first := onions(b.Far.Out)[0]
+	rig.Equal(w, "copies of the onion", stored(hub, first), 0)
+
+	hub.Failover(b.Far.Shard())
+	w.Run()
+	b.Far.Out.Release()
+	w.Heal()
+	p.Succeeds()
+	sent := onions(b.Far.Out)
+	w.Must(len(sent) == 2 && bytes.Equal(sent[1], first), "the same onion is sent again")
+}
+
+func TestAPayersOfferInTheMailIsBuiltAgainByANewLeader(t *testing.T) {
+	w, hub, _, b := apart(t)
+	b.Far.Shard().Stop()
+	p, payer := unheardOwn(w, hub, b)
+	for _, key := range payer.Keys(keyspace.MailLetters) {
+		w.Must(len(payer.Committed(key)) < 200, "the letter has no onion")
+	}
+
+	payer.Stop()
+	b.Far.Shard().Restart()
+	b.Far.Out.Release()
+	b.Wire.Reconnect()
+	w.Run()
+	payer.Restart()
+	w.Advance(2 * time.Second)
+	rig.Equal(w, "the status", payer.Ask(&op.GetPayment{Hash: p.Preimage.Hash()}).(*op.Payment).Status, op.PaymentSucceeded)
+}
+
+func TestAPayerMayRetryWhatWasSentAgainWithoutItsOnion(t *testing.T) {
+	w, hub, _, b := apart(t)
+	p, payer := unheardOwn(w, hub, b)
+
+	payer.Stop()
+	hub.Failover(b.Far.Shard())
+	b.Far.Out.Release()
+	b.Wire.Connect()
+	w.Advance(time.Second)
+	sent := onions(b.Far.Out)
+	w.Must(bytes.Equal(sent[len(sent)-1], htlc.LostOnion), "the signature is repeated without the onion")
+
+	payer.Restart()
+	w.Advance(2 * time.Second)
+	failed := payer.Ask(&op.GetPayment{Hash: p.Preimage.Hash()}).(*op.Payment)
+	rig.Equal(w, "the failure", failed.Failure.Code, op.PeerOffline)
+	p.Call = payer.Call(p.Request)
 	p.Succeeds()
 	b.Owns(half + some)
 }

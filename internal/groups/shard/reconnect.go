@@ -3,8 +3,8 @@ package shard
 import (
 	"time"
 
-	"harborlane.example/spliced/internal/htlc"
-	"harborlane.example/spliced/internal/peer"
+	"harborlane.example/spliced/internal/contract/htlc"
+	"harborlane.example/spliced/internal/network/peer"
 )
 
 // reconnectGrace is for how long after a link to a hub has ended payments wait for the next. A payer that
@@ -20,7 +20,7 @@ func (s *parking) noteLoss(r *remote) {
 
 // awaitReconnection parks a payment for a hub that should be back in a moment, if this is one. It takes no
 // forward, which the hub could keep waiting until it expired by hanging up again and again.
-func (s *parking) awaitReconnection(e *entry, o htlc.Offer) bool {
+func (s *parking) awaitReconnection(e *entry, o htlc.Outgoing) bool {
 	r := e.remote
 	left := r.graceUntil.Sub(s.shared.Now)
 	if len(r.addrs) == 0 || left <= 0 || left > reconnectGrace+peer.LongestSpread || htlc.IsForward(o.Origin) {

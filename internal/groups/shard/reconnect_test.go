@@ -4,8 +4,8 @@ import (
 	"testing"
 	"time"
 
+	"harborlane.example/spliced/internal/contract/op"
 	"harborlane.example/spliced/internal/lab/rig"
-	"harborlane.example/spliced/internal/op"
 )
 
 // dialling returns a payer that keeps its hub dialled, and a payee.
@@ -51,5 +51,22 @@ func TestAnUnsignedPaymentIsSentAgainOnTheNextLink(t *testing.T) {
 func TestAPhoneThatHungUpRefusesAtOnce(t *testing.T) {
 	_, a, b := dialling(t)
 	rig.Ask[op.Done](a.Node, &op.Disconnect{Peer: a.Far.ID})
+	a.Pay(b, some).Fails(op.PeerOffline)
+}
+
+func TestTheFirstPaymentsOfARunWaitForTheHub(t *testing.T) {
+	w, a, b := dialling(t)
+	a.Crash()
+	w.Advance(time.Minute) // as while it catches up
+	p := a.Pay(b, some)
+	w.Advance(4 * time.Second)
+	a.Wire.Connect()
+	w.Advance(100 * time.Millisecond)
+	p.Succeeds()
+
+	a.Crash()
+	p = a.Pay(b, some)
+	w.Advance(6 * time.Second)
+	p.Fails(op.PeerOffline)
 	a.Pay(b, some).Fails(op.PeerOffline)
 }

@@ -3,15 +3,15 @@ package shard
 import (
 	"slices"
 
-	"harborlane.example/spliced/internal/peer"
+	"harborlane.example/spliced/internal/network/peer"
 )
 
 // Release implements move.Releaser. It follows the Step in which some of the shard's slots were handed to another
 // group, and drops them from memory without writing or sending anything for them. The other peers notice nothing.
 //
-// A shard that is looking for what it may have lost declines, and is started again from its rows instead.
+// A shard that is salvaging lost state declines, and is started again from its rows instead.
 func (s *shard) Release() bool {
-	if s.lost.search != nil || len(s.doubted.parts) > 0 || slices.ContainsFunc(s.table.Active(), (*entry).Recovers) {
+	if s.recovery.Salvaging() || s.htlcSwitch.Salvaging() || slices.ContainsFunc(s.table.Active(), (*entry).Recovers) {
 		return false
 	}
 	var links []peer.Link
@@ -20,6 +20,7 @@ func (s *shard) Release() bool {
 		if r.link != nil {
 			links = append(links, r.link)
 			s.admitter.disconnect(r)
+			s.evictor.links--
 		}
 		s.releasePeer(r)
 	}
@@ -47,7 +48,9 @@ func (s *shard) releasePeer(r *remote) {
 		e.gone, e.isEvicted, e.watch.needed = true, true, false
 	}
 	delete(s.peers, r.id)
-	*r = remote{id: r.id, payer: r.payer}
+	payer := r.payer
+	r.reset(r.id)
+	r.payer = payer
 }
 
 // turnedAway is the event that says that some links have been closed.

@@ -4,10 +4,10 @@ import (
 	"cmp"
 	"fmt"
 
-	"harborlane.example/spliced/internal/channel"
-	"harborlane.example/spliced/internal/ln"
-	"harborlane.example/spliced/internal/op"
-	"harborlane.example/spliced/internal/splice"
+	"harborlane.example/spliced/internal/base/ln"
+	"harborlane.example/spliced/internal/contract/op"
+	"harborlane.example/spliced/internal/protocol/channel"
+	"harborlane.example/spliced/internal/protocol/splice"
 )
 
 // To punish a revoked commitment, a channel keeps about 30 bytes of every HTLC until its funding output is spent.

@@ -6,9 +6,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"harborlane.example/spliced/internal/base/ln"
+	"harborlane.example/spliced/internal/contract/op"
 	"harborlane.example/spliced/internal/lab/rig"
-	"harborlane.example/spliced/internal/ln"
-	"harborlane.example/spliced/internal/op"
 )
 
 // The hub's one coin is half of its reserve, and too large to be one of the reserve's own.

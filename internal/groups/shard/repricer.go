@@ -5,9 +5,9 @@ import (
 	"time"
 
 	"harborlane.example/spliced/internal/chain"
-	"harborlane.example/spliced/internal/channel"
-	"harborlane.example/spliced/internal/channel/fees"
 	"harborlane.example/spliced/internal/groups/shard/service"
+	"harborlane.example/spliced/internal/protocol/channel"
+	"harborlane.example/spliced/internal/protocol/channel/fees"
 )
 
 const (
@@ -64,10 +64,15 @@ func (s *repricer) list(channels []*entry) {
 	s.batch = 1 + (len(s.underMarket)+len(s.due))/repriceBatches
 }
 
+// connectedChannels leaves out those of offline peers, which cannot follow the estimate, without a look at them.
+func (s *repricer) connectedChannels() []*entry {
+	return slices.DeleteFunc(slices.Clone(s.table.From(0)), func(e *entry) bool { return e.remote.link == nil })
+}
+
 func (s *repricer) tick() (wake time.Time) {
 	if estimate := s.shared.Estimate(); estimate != s.listedAt {
 		s.listedAt = estimate
-		s.list(s.table.From(0))
+		s.list(s.connectedChannels())
 	}
 	now := s.shared.Now
 	switch {

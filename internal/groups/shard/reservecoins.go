@@ -1,18 +1,20 @@
 package shard
 
 import (
+	"bytes"
 	"slices"
 
+	"harborlane.example/spliced/internal/base/codec"
 	"harborlane.example/spliced/internal/chain"
-	"harborlane.example/spliced/internal/channel"
-	"harborlane.example/spliced/internal/codec"
-	"harborlane.example/spliced/internal/groups/keyspace"
-	"harborlane.example/spliced/internal/groups/letters"
-	"harborlane.example/spliced/internal/wallet"
+	"harborlane.example/spliced/internal/contract/keyspace"
+	"harborlane.example/spliced/internal/protocol/channel"
+	"harborlane.example/spliced/internal/protocol/letters"
+	"harborlane.example/spliced/internal/protocol/wallet"
 )
 
 // reserveCoins is the service that pays for closes while the control group, which lends the wallet's coins, is silent.
 // Every shard knows all of the reserve's coins. Two that take the same one only race, and the loser takes another.
+// The mined change of such a coin is lent again.
 type reserveCoins struct{ *host }
 
 var reserveCoinsKey = []byte(keyspace.ReserveCoins)
@@ -25,12 +27,21 @@ func (s reserveCoins) block(b *chain.Block) (changed bool) {
 		return false
 	}
 	known := codec.Stored[letters.ReserveCoins](stored)
-	before := len(known.Coins)
-	known.Coins = slices.DeleteFunc(known.Coins, func(c wallet.Coin) bool { return b.Spender(c.OutPoint) != nil })
+	spent := func(c wallet.Coin) bool { return b.Spender(c.OutPoint) != nil }
+	known.Coins, known.Change = slices.DeleteFunc(known.Coins, spent), slices.DeleteFunc(known.Change, spent)
+	for _, e := range s.table.Active() {
+		for _, coin := range channel.Change(e.Channel, b) {
+			if wallet.FitsReserve(coin.Amount, known.Size) && !slices.Contains(known.Change, coin) {
+				known.Change = append(known.Change, coin)
+			}
+		}
+	}
 	if s.KeepsReserve && !s.trust.Halted && b.Height >= s.blocks.Tip() {
 		known.Coins = s.lend(known.Coins, b.Height)
+		known.Change = s.lend(known.Change, b.Height) // last, since a reorg can undo it
 	}
-	if changed = len(known.Coins) < before; changed {
+	changed = !bytes.Equal(stored, codec.Marshal(known))
+	if changed {
 		s.keep(known)
 	}
 	return changed

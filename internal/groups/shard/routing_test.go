@@ -7,12 +7,12 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"harborlane.example/spliced/internal/base/ln"
+	"harborlane.example/spliced/internal/bolt/lnwire"
 	"harborlane.example/spliced/internal/chain/chaintest"
+	"harborlane.example/spliced/internal/contract/op"
 	"harborlane.example/spliced/internal/lab/rig"
-	"harborlane.example/spliced/internal/ln"
-	"harborlane.example/spliced/internal/lnwire"
 	"harborlane.example/spliced/internal/network/named"
-	"harborlane.example/spliced/internal/op"
 )
 
 // These give a public channel 64 slots each way, so that a quota is 8.
@@ -262,7 +262,8 @@ func TestNoCallChangesWhereANamedPeerIsDialled(t *testing.T) {
 	id, addrs := rig.IDOf("peer"), []string{"peer.example:9735"}
 	hub := rig.New(t, 1).Node("hub", rig.Options{Hub: true, Named: named.Peers{id: {Addrs: addrs, Routing: true, Risk: gatewayRisk}}})
 	for _, call := range []any{&op.Connect{Peer: id, Addrs: []string{"elsewhere.example:1"}, Scoped: true}, &op.Disconnect{Peer: id}} {
-		rig.Ask[op.Done](hub, call)
+		require.Equal(t, op.Conflict, rig.Ask[op.Error](hub, call).Code)
+		rig.Ask[op.Done](hub, &op.Connect{Peer: id, Addrs: addrs})
 		require.Equal(t, []op.Peer{{ID: id, Addrs: addrs, Routing: true, Risk: gatewayRisk}}, rig.Ask[op.Peers](hub, &op.ListPeers{}).Peers)
 	}
 }

@@ -8,13 +8,13 @@ import (
 	"github.com/btcsuite/btcd/wire/v2"
 	"github.com/stretchr/testify/require"
 
+	"harborlane.example/spliced/internal/base/codec"
+	"harborlane.example/spliced/internal/base/ln"
+	"harborlane.example/spliced/internal/bolt/lnwire"
+	"harborlane.example/spliced/internal/bolt/lsps"
 	"harborlane.example/spliced/internal/chain/chaintest"
-	"harborlane.example/spliced/internal/codec"
+	"harborlane.example/spliced/internal/contract/op"
 	"harborlane.example/spliced/internal/lab/rig"
-	"harborlane.example/spliced/internal/ln"
-	"harborlane.example/spliced/internal/lnwire"
-	"harborlane.example/spliced/internal/lsps"
-	"harborlane.example/spliced/internal/op"
 )
 
 func TestTwoPayersOfOneFirstInvoicePayForOneChannel(t *testing.T) {
@@ -49,6 +49,7 @@ func TestAChannelThatIsHalfPaidForCostsTheOtherHalf(t *testing.T) {
 	half, preimage := m.invoice(firstAmount), ln.Preimage{7}
 	half.Hash, half.Amount = preimage.Hash(), firstAmount/2
 	rig.Ask[op.Invoice](m.phone, &op.AddInvoice{Hash: half.Hash, Preimage: &preimage, Secret: half.Secret, Amount: half.Amount, Seller: &m.hub.ID, OpeningFee: openingFee})
+	m.agreeToAnyOpening()
 	m.payer.Call(half)
 	m.hub.Call(half)
 	m.Advance(15 * time.Second)
@@ -131,7 +132,7 @@ func TestAFirstPaymentIsNotHeldForALeadersFastClock(t *testing.T) {
 func TestNoCapacityIsSoldOnAnUnpaidChannel(t *testing.T) {
 	m := newMarket(t)
 	probe := m.invoice(firstAmount)
-	probe.Hash[0]++
+	m.spoil(probe)
 	m.pay(m.payer.Node, probe, 3*time.Second)
 	m.Fund([]*rig.Node{m.phone}, rig.Coin)
 	end := m.Ends(m.phone, m.hub, m.sold()[0].Funding)
@@ -299,10 +300,10 @@ func TestAnOrderThatNeedsNoChannelPaysItsChannelsOwnFee(t *testing.T) {
 }
 
 func TestASwapInPassesOverAChannelThatWasNeverPaidFor(t *testing.T) {
-	m := newMarket(t)
+	m := newMarketOf050(t)
 	m.succeeds(m.invoice(firstAmount))
 	probe := m.invoice(400_000_000)
-	probe.Hash[0]++
+	m.spoil(probe)
 	m.pay(m.payer.Node, probe, 3*time.Second)
 	_, err := m.Chain.Fund(wire.NewTxOut(500_000, rig.Ask[op.Address](m.phone, &op.NewAddress{SwapIn: true}).Script))
 	require.NoError(t, err)

@@ -1,10 +1,15 @@
 package shard
 
 import (
+	"harborlane.example/spliced/internal/base/ln"
+	"harborlane.example/spliced/internal/bolt/invoice"
+	"harborlane.example/spliced/internal/contract/htlc"
+	"harborlane.example/spliced/internal/contract/slot"
+	"harborlane.example/spliced/internal/groupkit/upgrade"
+	"harborlane.example/spliced/internal/groups/recovery/channels"
 	"harborlane.example/spliced/internal/groups/shard/liquidity"
+	"harborlane.example/spliced/internal/groups/shard/mailbox"
 	"harborlane.example/spliced/internal/groups/shard/service"
-	"harborlane.example/spliced/internal/groups/upgrade"
-	"harborlane.example/spliced/internal/htlc"
 )
 
 // sideJobs are a shard's services. Most lie within the shard's own memory, which a Step asks for in one piece.
@@ -12,28 +17,30 @@ type sideJobs struct {
 	admitter   admitter
 	asker      asker
 	liveness   liveness
+	notifier   notifier
 	parking    parking
 	strangers  strangers
 	waker      waker
 	waitlist   waitlist
-	storage    peerStorage
-	untold     untoldPreimages
 	dialer     dialer
 	survey     survey
 	inputs     inputChecker
 	firstHops  firstHops
+	contact    firstContact
 	repayments repayments
 	shortfalls shortfalls
 	queries    queries
+	support    support
 	loadMeter  loadMeter
 	evictor    evictor
 	repricer   repricer
 	treasurer  treasurer
 	bookkeeper bookkeeper
 	market     market
-	lost       lostChannels
-	doubted    doubtedParts
-	shelf      shelf
+	swapIns    swapIns
+	recovery   *channels.Service
+	tower      towerClient
+	mailbox    *mailbox.Mailbox
 	seller     *liquidity.Seller
 	buyer      *liquidity.Buyer
 }
@@ -41,43 +48,47 @@ type sideJobs struct {
 // makeServices gives each service all that it may use.
 func (s *shard) makeServices() {
 	h := &s.host
+	recovery := s.newRecovery()
 	s.sideJobs = sideJobs{
 		admitter:   admitter{host: h, intake: &s.intake, htlcSwitch: s.htlcSwitch},
 		asker:      asker{host: h, parking: &s.parking, htlcSwitch: s.htlcSwitch},
 		liveness:   liveness{host: h},
+		notifier:   notifier{host: h},
 		parking:    parking{host: h, liveness: &s.liveness, htlcSwitch: s.htlcSwitch},
 		strangers:  strangers{host: h, reviewOrders: func() { s.seller.Review() }},
 		waker:      waker{host: h, liveness: &s.liveness},
 		waitlist:   waitlist{host: h},
-		storage:    peerStorage{host: h, learnOfLost: s.lost.learnOfLost, recallUntold: s.untold.recall},
-		untold:     untoldPreimages{host: h, lost: &s.lost, storage: &s.storage},
-		dialer:     dialer{host: h, named: s.lost.claimFrom, hangUp: s.hangUp},
+		dialer:     dialer{host: h, named: func(r *remote) { recovery.ClaimFrom(&r.recovery) }, hangUp: s.hangUp},
 		survey:     survey{host: h},
 		inputs:     inputChecker{host: h},
 		firstHops:  firstHops{host: h},
+		contact:    firstContact{host: h, dispatch: s.call},
 		bookkeeper: bookkeeper{host: h, htlcSwitch: s.htlcSwitch},
 		evictor:    evictor{host: h},
 		repricer:   repricer{host: h},
 		treasurer:  treasurer{host: h},
 		repayments: repayments{host: h},
 		shortfalls: newShortfalls(h),
-		lost:       lostChannels{host: h, htlcSwitch: s.htlcSwitch, receipts: lostReceipts{host: h, lost: &s.lost, shelf: &s.shelf}},
-		doubted:    doubtedParts{host: h, htlcSwitch: s.htlcSwitch, lost: &s.lost},
-		shelf:      shelf{host: h, htlcSwitch: s.htlcSwitch, doubted: &s.doubted},
+		recovery:   recovery,
 		loadMeter:  loadMeter{host: h},
-		queries:    queries{host: h, doubts: s.lost.doubts, strangers: &s.strangers},
-		market:     market{host: h, receipts: &s.lost.receipts, repayments: &s.repayments, liveness: &s.liveness, shortfalls: &s.shortfalls, strangers: &s.strangers},
+		swapIns:    swapIns{host: h, policy: s.htlcSwitch.Invoices.Receiving},
+		tower:      towerClient{host: h},
+		support:    support{host: h, parking: &s.parking},
+		queries:    queries{host: h, doubts: recovery.Doubts, towerDuty: s.tower.duty, buyerDuty: func() string { return s.buyer.Duty() }, strangers: &s.strangers},
+		market:     market{host: h, recovery: recovery, repayments: &s.repayments, liveness: &s.liveness, shortfalls: &s.shortfalls, strangers: &s.strangers},
 	}
-	s.sender = sender{gate: s.env, writing: s.admitter.review}
+	s.sender = sender{gate: s.env, writing: func(r *remote) {
+		s.admitter.review(r)
+		recovery.Writing(&r.recovery)
+	}}
 }
 
 // startServices follows the loading of the channels. Within a phase, services run in this order. old is as EnterEpoch says.
 func (s *shard) startServices(old bool) {
 	r := &s.services
 	s.strangers.start(r)
-	s.storage.start(r)
-	s.untold.start(r)
-	s.parking.start(r, func(choices []*entry, o htlc.Offer) bool { return old && s.doubtParked(choices, o) })
+	s.recovery.StartBackups(r)
+	s.parking.start(r, func(choices []*entry, o htlc.Outgoing) bool { return old && s.doubtParked(choices, o) })
 	s.repayments.start(r)
 	r.OnBlock(closeCosts{&s.host}.block)
 	r.OnBlock(reserveCoins{&s.host}.block)
@@ -85,37 +96,43 @@ func (s *shard) startServices(old bool) {
 	proposals{&s.host}.start()
 	publicChannels{&s.host}.start(r)
 	rebalancer{&s.host}.start(r)
-	staleChannels{&s.host, &s.lost}.start(r, func() bool { return s.htlcSwitch.Forgetful() }, func() { s.htlcSwitch.Recovered() })
-	s.lost.start(r)
-	s.doubted.start(r)
-	s.shelf.start(r)
-	lateWords{&s.host}.start(r)
+	s.recovery.Start(r)
 	service.OnEvent(r, s.receiveCredit)
+	service.OnMessage(r, s.hearTrampolinePrice)
 
+	s.startMailbox(r)
 	s.seller = liquidity.StartSeller(r, liquidity.SellerConfig{
 		Env: s.env, NewID: s.newOrderID, Shared: &s.shared, Chain: &s.market, Shard: &s.market, Switch: s.htlcSwitch, Feed: s.feed, Log: s.Log,
+		SlotOf: func(peer ln.NodeID) slot.Slot { return s.slots.OfKey(peer[:]) }, Mailbox: s.mailbox,
 	})
 	if old {
-		s.seller.Surrender(s.doubted.doubtPart)
+		s.seller.Surrender(s.recovery.Doubted.Doubt)
 	}
-	oldIDs{&s.host, s.seller, &s.repayments, &s.doubted}.start(r)
+	oldIDs{&s.host, s.seller, &s.repayments, &s.recovery.Doubted}.start(r)
 	r.OnRelease(func() { s.seller.Keep(s.slots.OwnsID) })
 	s.market.tellUnpaid()
 	r.OnStep(service.Prepare, s.htlcSwitch.Tick)
 	service.OnEvent(r, s.htlcSwitch.Found)
-	s.buyer = liquidity.StartBuyer(r, s.env, &s.shared, &s.market, s.htlcSwitch)
+	s.buyer = liquidity.StartBuyer(r, liquidity.BuyerConfig{
+		Env: s.env, Shared: &s.shared, Peers: &s.market, Invoices: s.htlcSwitch.Invoices, Network: invoice.Network(s.Params), FinalDelta: PhoneDeadlines.Claim,
+	})
+	s.swapIns.start(r)
 	s.survey.start(r)
 	s.inputs.start(r)
 	s.firstHops.start(r)
+	s.contact.start(r)
 	s.waitlist.start(r)
 	s.waker.start(r)
 	s.admitter.start(r)
 	s.asker.start(r)
+	s.notifier.start(r)
 	s.queries.start(r)
+	s.support.start(r)
 	s.bookkeeper.start(r)
 	s.evictor.start(r)
 	s.repricer.start(r)
 	s.treasurer.start(r)
 	s.loadMeter.start(r)
+	s.tower.start(r)
 	service.Answer(r, func(*upgrade.Rewrite) *upgrade.Progress { return upgrade.Advance(s.env) })
 }

@@ -1,9 +1,9 @@
 // Package shard is the group that owns a set of peers and all their channels.
 //
-// A Step has four parts. It takes in events; lets each peer's channels read their messages; gives
-// the switch what became irrevocable; and then advances every channel that was touched, so that
-// whatever is waiting goes into one commitment and one socket write. Reading and advancing run all
-// the channels side by side on one curve batch. Last, it saves them and hands their messages to the gate.
+// A Step takes in events; lets each peer's channels read their messages, side by side on one curve batch; opens the letters;
+// gives the switch what became irrevocable; and then advances every channel that was touched, so that whatever is
+// waiting goes into one commitment and one socket write. It saves them and hands their messages to the gate. Last,
+// the curve makes all the Step's signatures, which it writes straight into those messages.
 //
 // Channels are reached only through the table. All other jobs are services, which services.go lists.
 package shard
@@ -14,26 +14,29 @@ import (
 	"slices"
 	"time"
 
+	"harborlane.example/spliced/internal/base/format"
+	"harborlane.example/spliced/internal/bolt/lnwire"
 	"harborlane.example/spliced/internal/chain"
-	"harborlane.example/spliced/internal/channel"
-	"harborlane.example/spliced/internal/channel/base"
-	"harborlane.example/spliced/internal/forwards"
-	"harborlane.example/spliced/internal/groups/blockcursor"
-	"harborlane.example/spliced/internal/groups/feed"
-	"harborlane.example/spliced/internal/groups/group"
-	"harborlane.example/spliced/internal/groups/halt"
-	"harborlane.example/spliced/internal/groups/mail"
-	"harborlane.example/spliced/internal/groups/move"
-	"harborlane.example/spliced/internal/groups/refusal"
+	"harborlane.example/spliced/internal/contract/group"
+	"harborlane.example/spliced/internal/contract/htlc"
+	"harborlane.example/spliced/internal/contract/meter"
+	"harborlane.example/spliced/internal/contract/migrate"
+	"harborlane.example/spliced/internal/contract/op"
+	"harborlane.example/spliced/internal/contract/slot"
+	"harborlane.example/spliced/internal/groupkit/blockcursor"
+	"harborlane.example/spliced/internal/groupkit/feed"
+	"harborlane.example/spliced/internal/groupkit/forwards"
+	"harborlane.example/spliced/internal/groupkit/halt"
+	"harborlane.example/spliced/internal/groupkit/mail"
+	"harborlane.example/spliced/internal/groupkit/move"
+	"harborlane.example/spliced/internal/groupkit/refusal"
 	"harborlane.example/spliced/internal/groups/shard/service"
-	"harborlane.example/spliced/internal/groups/slot"
-	"harborlane.example/spliced/internal/htlc"
-	"harborlane.example/spliced/internal/htlcswitch"
-	"harborlane.example/spliced/internal/lnwire"
-	"harborlane.example/spliced/internal/meter"
-	"harborlane.example/spliced/internal/migrate"
-	"harborlane.example/spliced/internal/peer"
-	"harborlane.example/spliced/internal/splice"
+	"harborlane.example/spliced/internal/network/peer"
+	"harborlane.example/spliced/internal/protocol/channel"
+	"harborlane.example/spliced/internal/protocol/channel/base"
+	"harborlane.example/spliced/internal/protocol/htlcswitch"
+	"harborlane.example/spliced/internal/protocol/letters"
+	"harborlane.example/spliced/internal/protocol/splice"
 )
 
 type shard struct {
@@ -49,13 +52,13 @@ type shard struct {
 	channelStore meteredStore
 	// encoded is room for a message that is being measured.
 	encoded []byte
-	// reading holds the peers whose messages this Step reads.
-	reading []*remote
+	// reading holds the peers whose messages this Step reads, and readingNow those of them that are being read.
+	reading, readingNow []*remote
 	// advancing is room for the channels that are being advanced, while others become ready.
 	advancing []*entry
-	// warming is room for a list of channels that are about to be looked at.
-	warming []*entry
-	// readOne and advanceOne take an index into reading and advancing.
+	// warming and cold are room for lists of channels that are about to be looked at.
+	warming, cold []*entry
+	// readOne and advanceOne take an index into readingNow and advancing.
 	readOne, advanceOne func(int)
 	// committed gathers incoming HTLCs for the switch, which peels their onions in one batch.
 	committed []htlc.Incoming
@@ -65,6 +68,8 @@ type shard struct {
 	leaving []peer.Link
 	// lastBlock is when the last one was read.
 	lastBlock time.Time
+	// prices are those of Config.NewPrices that are in use.
+	prices *op.Prices
 	// usualInit is the latest peer's.
 	usualInit *lnwire.Init
 	// splicing counts the channels that are mid-splice, and paused those that are quiescent or becoming so.
@@ -81,7 +86,9 @@ func Start(cfg Config) group.Start {
 	cfg.Log = cmp.Or(cfg.Log, slog.New(slog.DiscardHandler))
 	node := move.Node{Config: cfg.Moves, Shards: cfg.Shards, Hub: cfg.Coordinator, Log: cfg.Log}
 	return migrate.Before(cfg.Log, move.Shard(node, func(env group.Env, box *mail.Box, slots *slot.Directory) group.App {
-		s := &shard{intake: newIntake(), host: host{
+		prices := cfg.newPrices()
+		cfg := cfg.withPrices(prices)
+		s := &shard{intake: newIntake(), prices: prices, host: host{
 			Config: cfg, env: env, box: box, slots: slots,
 			blocks: blockcursor.Open(env, cfg.Chain, cmp.Or(cfg.Birth, cfg.FirstHeight)),
 			peers:  peerSet{}, table: newTable(), started: env.Now(), complaints: newComplaints(),
@@ -90,7 +97,7 @@ func Start(cfg Config) group.Start {
 		s.refusals = refusal.Open(env, cfg.Clock)
 		s.trust = halt.Open(env, cfg.Disk, cfg.Log)
 		s.blocks.Glances = cfg.Glances
-		s.readOne = func(i int) { s.readPeer(s.reading[i]) }
+		s.readOne = func(i int) { s.readPeer(s.readingNow[i]) }
 		s.advanceOne = func(i int) { s.advancing[i].due.Time = s.advancing[i].Advance() }
 		s.shared = channel.Env{
 			Chain: *cfg.Params.GenesisHash, Pruner: channel.LoadPruner(env), Delay: cfg.Deadlines.Punish,
@@ -100,15 +107,15 @@ func Start(cfg Config) group.Start {
 				Coordinator: cfg.Coordinator, Stays: cfg.Coordinator || cfg.AlwaysOn, Now: env.Now(), Height: s.blocks.Height(),
 			},
 		}
-		s.shared.Tip = s.blocks.Tip()
-		s.shared.FromSeed = cfg.Birth > 0
+		s.shared.Tip, s.shared.DateFloor = s.blocks.Tip(), s.blocks.DateFloor
+		s.shared.FromSeed, s.shared.HasTower = cfg.Birth > 0, cfg.Tower != nil
 		s.shared.BeginRun()
 		s.shared.Schedule = splice.Every(cfg.SettleEvery)
 		if !cfg.NoHistory {
-			s.feed = feed.Open(env)
+			s.feed = feed.Open(s.blocks.Dated())
 		}
 		if cfg.RecordsForwards {
-			s.history = forwards.NewRecorder(env, forwards.Epoch{
+			s.history = forwards.NewRecorder(s.blocks.Dated(), forwards.Epoch{
 				Signs: s.trust.Epoch(), Rollbacks: s.trust.Rollbacks, Alone: s.trust.Alone, FromSeed: s.shared.FromSeed && env.Self() == group.Shard(0),
 			})
 			service.Answer(&s.services, func(*forwards.GetHead) *forwards.Head { return forwards.StoredHead(env) })
@@ -117,24 +124,26 @@ func Start(cfg Config) group.Start {
 		}
 		s.meter = cfg.Meters.Of(int(env.Self()))
 		s.htlcSwitch = htlcswitch.New(env, s.box, (*links)(s), htlcswitch.Config{
-			Ring: cfg.Ring, Slots: s.slots, Chain: s.shared.Chain, Policy: cfg.Policy, FormerDelta: cfg.FormerDelta, FinalDelta: cfg.Deadlines.Claim, Observer: cfg.Observer, Log: cfg.Log,
+			Ring: cfg.Ring, Slots: s.slots, Chain: s.shared.Chain, Policy: cfg.Policy, FormerDelta: cfg.FormerDelta, StrictDelta: cfg.StrictDelta, FinalDelta: cfg.Deadlines.Claim, Observer: cfg.Observer, Log: cfg.Log,
 			Shed: s.admitter.askFirst, Imprint: cfg.Disk.Imprint, Refusals: s.refusals, Feed: s.feed, Meter: s.meter, ShortOfSpace: cfg.ShortOfSpace, DateUnknown: cfg.DateUnknown, Forwards: cfg.forwards(), NoForwards: cfg.NoForwards,
 			Hub: cfg.Coordinator, Replicated: cfg.Coordinator && !s.trust.Alone, Routes: cfg.Routes, RoutingPeers: cfg.Named.Routing(), Trampoline: cfg.Trampoline, History: s.history, PaidIn: activity{&s.host}.paidIn,
 		})
 		s.shared.Policies, s.shared.Named, s.shared.DateUnknown = s.htlcSwitch.Policies(), cfg.Named, cfg.DateUnknown
-		s.shared.IsPublic = s.htlcSwitch.IsPublic
+		s.shared.IsPublic, s.shared.MayHaveInvoice = s.htlcSwitch.IsPublic, s.htlcSwitch.Invoices.MayHave
+		s.shared.MayHaveReceipt = s.htlcSwitch.Invoices.MayHaveReceived
 		if cfg.forwards() {
-			s.shared.LostForwards, s.shared.Timeouts = s.htlcSwitch.LostForwards, s.htlcSwitch.Timeouts
+			s.shared.LostForwards, s.shared.Timeouts = s.htlcSwitch.Recovery.LostForwards, s.htlcSwitch.Recovery.Timeouts
+			s.shared.Collections = s.htlcSwitch.Recovery
 		}
 		if s.shared.Unreserved() {
 			s.shared.Sharers = s.sharers
 		}
 		if s.trust.RolledBack {
-			s.htlcSwitch.RolledBack(s.trust.Rollbacks)
+			s.htlcSwitch.Restore.RolledBack(s.trust.Rollbacks)
 		} else if s.shared.FromSeed && s.blocks.New {
-			s.htlcSwitch.RestoredFromSeed()
+			s.htlcSwitch.Restore.RestoredFromSeed()
 		}
-		s.trust.NoteProofs(s.htlcSwitch.Proofs())
+		s.trust.NoteProofs(s.htlcSwitch.Restore.Proofs())
 		s.makeServices()
 		s.pager.host = &s.host
 		s.pager.start(&s.services, s.dialer.start)
@@ -142,41 +151,44 @@ func Start(cfg Config) group.Start {
 		old := s.trust.EnterEpoch()
 		s.startServices(old)
 		if old && s.trust.Alone {
-			s.htlcSwitch.MayBeRestored()
+			s.htlcSwitch.Recovery.MayBeRestored()
 		} else if old {
-			s.htlcSwitch.Overridden()
+			s.htlcSwitch.Recovery.Overridden()
+			if format.Has(format.HistoryID) {
+				s.tell(&letters.Overridden{})
+			}
 		}
 		s.recallOnions()
-		s.blocks.Watch(watchAll(&s.table, &s.lost))
+		s.blocks.Watch(s.recovery.Watch)
 		return s
 	}))
 }
 
 func (s *shard) remove(e *entry) {
-	s.lost.undoStandIn(e)
-	s.lost.noteRemoval(e)
+	s.recovery.Removing(&e.recovery)
 	s.table.Remove(e)
-	s.storage.reviewBlob(e)
+	s.recovery.Removed(&e.recovery)
 	s.peers.tidy(e.remote)
 }
 
-// Step implements group.App.
-func (s *shard) Step(events []any) (wake time.Time) {
+func (s *shard) step(events []any) (wake time.Time) {
 	s.liveness.steps++
 	s.loadMeter.beginStep()
 	s.warmEvents(events)
 	s.shared.Now, s.shared.Ending = s.env.Now(), 0
-	s.trust.NoteProofs(s.htlcSwitch.Proofs())
+	s.trust.NoteProofs(s.htlcSwitch.Restore.Proofs())
 	s.shared.Late = s.lateness.begin(s.shared.Now)
 	s.shared.Crowded = s.Crowded || s.admitter.crowded()
+	s.recovery.HeedVault()
+	s.followPrices()
 	s.lookAtChain()
 	caughtUp := s.blocks.Deliver(events, s.handle)
 	s.liveness.holding = !caughtUp
 	s.read()
-	s.lost.claimStrays()
+	s.recovery.ClaimStrays()
 	s.table.wakeDue(s.shared.Now)
 	s.strangers.retry()
-	warm(s.table.ready)
+	s.warm(s.table.ready)
 	s.collect(s.table.ready)
 	if caughtUp {
 		wake = s.services.Tick(service.Prepare)
@@ -216,6 +228,9 @@ func (s *shard) Step(events []any) (wake time.Time) {
 	s.history.Flush()
 	s.lateness.asked = group.Sooner(group.Sooner(wake, s.table.timers.next()), s.box.Flush())
 	s.outbox = nil
+	if s.shared.Curve.Pending() { // The signatures of the messages that wait at the gate.
+		s.shared.Curve.Wait()
+	}
 	return s.lateness.asked
 }
 
@@ -225,7 +240,7 @@ func (s *shard) handle(event any) {
 		s.received(e)
 	case *peer.Up:
 		s.up(e.Link, e.Dialled)
-		s.env.After(e.Handled)
+		s.env.Emit(group.Free{}, e.Handled)
 	case *peer.Down:
 		s.down(e.Link)
 	case turnedAway:
@@ -248,11 +263,11 @@ func (s *shard) handle(event any) {
 func (s *shard) advance() {
 	batch := s.table.ready
 	s.table.ready, s.advancing = s.advancing, batch
+	s.warm(batch)
 	for _, e := range batch {
 		e.isReady = false
 	}
 	s.shared.Curve.Each(len(batch), s.advanceOne)
-	warm(batch)
 	for _, e := range batch {
 		s.hangUpIfAsked(e.remote)
 		s.table.timers.book(e, &e.timer, e.due.Time)
@@ -262,13 +277,10 @@ func (s *shard) advance() {
 }
 
 func (s *shard) save() {
+	s.warm(s.table.touched)
 	for _, e := range s.table.touched {
 		e.isTouched, s.channelStore.written = false, 0
-		if !e.isBackedUp {
-			s.storage.backUp(e)
-		}
-		s.storage.backUpPoints(e)
-		s.storage.backUpKeys(e)
+		s.recovery.Saving(&e.recovery)
 		activity{&s.host}.saving(e)
 		if s.waker.saveWatched(e) && e.Listed() {
 			s.viewChanged(e)
@@ -278,6 +290,7 @@ func (s *shard) save() {
 		if written := s.channelStore.written; written > 0 && e.free() && e.remote.link != nil {
 			s.charge(e.remote, time.Duration(written)*writePrice)
 		}
+		s.tower.note(e)
 		s.pager.enroll(e)
 		s.evictor.note(e.remote)
 		if e.Closed() {
@@ -315,5 +328,5 @@ func (s *shard) Stop() {
 			link.Close()
 		}
 	}
-	s.pager.evicted = nil // The wait for the next block keeps a stopped shard reachable until one comes.
+	s.pager.evicted, s.pager.cache = nil, peerCache{} // The wait for the next block keeps a stopped shard reachable until one comes.
 }

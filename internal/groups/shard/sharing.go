@@ -3,11 +3,10 @@ package shard
 import (
 	"slices"
 
-	"harborlane.example/spliced/internal/channel"
-	"harborlane.example/spliced/internal/format"
-	"harborlane.example/spliced/internal/groups/letters"
-	"harborlane.example/spliced/internal/onchain"
-	"harborlane.example/spliced/internal/wallet"
+	"harborlane.example/spliced/internal/protocol/channel"
+	"harborlane.example/spliced/internal/protocol/letters"
+	"harborlane.example/spliced/internal/protocol/onchain"
+	"harborlane.example/spliced/internal/protocol/wallet"
 )
 
 // maxSharers is more channels than a phone has. It bounds the work of a large node that keeps no reserve.
@@ -25,7 +24,7 @@ func (s *shard) sharers(of *channel.Channel) (others onchain.Sharers) {
 
 // allotCoins decides which close has which coin, on a node with no reserve.
 func (s *shard) allotCoins() {
-	if !s.shared.Unreserved() || format.Active() < 8 {
+	if !s.shared.Unreserved() {
 		return
 	}
 	var closing []*entry

@@ -1,8 +1,8 @@
 package shard
 
 import (
-	"harborlane.example/spliced/internal/htlc"
-	"harborlane.example/spliced/internal/op"
+	"harborlane.example/spliced/internal/contract/htlc"
+	"harborlane.example/spliced/internal/contract/op"
 )
 
 // A forward's payer chooses its expiry, and the channel closes if the payee sleeps past that. So a member is sent
@@ -22,7 +22,7 @@ type shortExpiries struct {
 }
 
 // judgeExpiry reports whether an offer has a short expiry, and refuses one that may not be made.
-func (s *shard) judgeExpiry(e *entry, o *htlc.Offer) (shortExpiry bool, refusal *op.Error) {
+func (s *shard) judgeExpiry(e *entry, o *htlc.Outgoing) (shortExpiry bool, refusal *op.Error) {
 	tip := s.blocks.Tip()
 	left := int64(o.Expiry) - int64(tip) + tipSlack
 	if left >= int64(s.PhoneClaim) || !s.Coordinator || !e.Settles || !htlc.IsForward(o.Origin) {

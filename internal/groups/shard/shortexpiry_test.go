@@ -8,11 +8,12 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"harborlane.example/spliced/internal/app/config"
+	"harborlane.example/spliced/internal/base/ln"
+	"harborlane.example/spliced/internal/bolt/lnwire"
+	"harborlane.example/spliced/internal/contract/op"
 	"harborlane.example/spliced/internal/lab/openbugs"
 	"harborlane.example/spliced/internal/lab/rig"
-	"harborlane.example/spliced/internal/ln"
-	"harborlane.example/spliced/internal/lnwire"
-	"harborlane.example/spliced/internal/op"
 )
 
 // keysend pays through one node with that many blocks left for the payee.
@@ -80,7 +81,7 @@ func TestOpenBugAStrangersExpiryClosesTheChannelOfAnotherImplementation(t *testi
 // shopForwards has a hub send a payment through a shop that has only the two settings of a server. It is for a second hub, or else for the same one.
 func shopForwards(t *testing.T, twoHubs bool) bool {
 	w := rig.New(t, 1)
-	shop, first := w.Node("shop", rig.Options{AlwaysOn: true, AnchorReserve: 100_000}), w.Node("hub", rig.Options{Hub: true})
+	shop, first := w.Node("shop", rig.Options{AlwaysOn: true, AnchorReserve: 100_000, NoForwards: !config.Default(config.Phone).Forwards()}), w.Node("hub", rig.Options{Hub: true})
 	second := first
 	if twoHubs {
 		second = w.Node("second hub", rig.Options{Hub: true})
@@ -101,8 +102,8 @@ func TestAShopOfOneHubForwardsNothing(t *testing.T) {
 	require.False(t, shopForwards(t, false))
 }
 
-func TestOpenBugAShopOfTwoHubsForwardsBetweenThem(t *testing.T) {
-	openbugs.Expect(t, "manual-24", !shopForwards(t, true), "a shop takes none of a forward's risks")
+func TestAShopOfTwoHubsForwardsNothing(t *testing.T) {
+	require.False(t, shopForwards(t, true))
 }
 
 func TestOnlyAServerWithAReserveForwards(t *testing.T) {

@@ -5,8 +5,8 @@ import (
 
 	"golang.org/x/time/rate"
 
-	"harborlane.example/spliced/internal/ln"
-	"harborlane.example/spliced/internal/op"
+	"harborlane.example/spliced/internal/base/ln"
+	"harborlane.example/spliced/internal/contract/op"
 )
 
 // Any payer can cause a shortfall for free, and the events would push others out of the log.

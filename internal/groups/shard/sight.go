@@ -1,8 +1,8 @@
 package shard
 
 import (
-	"harborlane.example/spliced/internal/channel"
-	"harborlane.example/spliced/internal/htlcswitch"
+	"harborlane.example/spliced/internal/protocol/channel"
+	"harborlane.example/spliced/internal/protocol/switchkit"
 )
 
 // Deadlines are the blocks that a node leaves itself to act on chain.
@@ -14,7 +14,7 @@ type Deadlines struct {
 
 // A server is always running. A phone may be opened once a day, or be left off for two weeks.
 var (
-	ServerDeadlines = Deadlines{Punish: channel.ServerDelay, Claim: htlcswitch.DefaultFinalDelta}
+	ServerDeadlines = Deadlines{Punish: channel.ServerDelay, Claim: switchkit.DefaultFinalDelta}
 	PhoneDeadlines  = Deadlines{Punish: channel.PhoneDelay, Claim: 144}
 )
 
@@ -22,7 +22,7 @@ var (
 func (s *shard) lookAtChain() {
 	awake := s.blocks.Awake()
 	s.blocks.Look()
-	s.shared.Tip, s.shared.Announced, s.shared.Blind = s.blocks.Tip(), s.blocks.Announced(), s.blocks.Blind() != ""
+	s.shared.Tip, s.shared.Announced, s.shared.ChainUnsynced = s.blocks.Tip(), s.blocks.Announced(), s.blocks.ChainUnsynced() != ""
 	s.shared.Guessing, s.shared.Unpriced = s.blocks.Guessing(), s.blocks.Unpriced()
 	was, dearest, caveats := s.shared.Seconded(), s.shared.Dearest, s.shared.Caveats
 	s.shared.FeeRate = s.Chain.FeeRate() // after the look, so that it is no older

@@ -5,13 +5,13 @@ import (
 	"testing"
 	"time"
 
-	"harborlane.example/spliced/internal/groups/group"
-	"harborlane.example/spliced/internal/groups/keyspace"
-	"harborlane.example/spliced/internal/groups/move"
+	"harborlane.example/spliced/internal/base/ln"
+	"harborlane.example/spliced/internal/contract/group"
+	"harborlane.example/spliced/internal/contract/keyspace"
+	"harborlane.example/spliced/internal/contract/op"
+	"harborlane.example/spliced/internal/groupkit/move"
 	"harborlane.example/spliced/internal/lab/rig"
-	"harborlane.example/spliced/internal/ln"
-	"harborlane.example/spliced/internal/op"
-	"harborlane.example/spliced/internal/recovery"
+	"harborlane.example/spliced/internal/money/recovery"
 )
 
 // A hub of one machine doubts its disk whenever its process starts. A move starts a shard too, but can have lost nothing.

@@ -8,13 +8,13 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"harborlane.example/spliced/internal/groups/keyspace"
-	"harborlane.example/spliced/internal/groups/slot"
-	"harborlane.example/spliced/internal/htlcswitch"
+	"harborlane.example/spliced/internal/base/ln"
+	"harborlane.example/spliced/internal/bolt/lnwire"
+	"harborlane.example/spliced/internal/contract/keyspace"
+	"harborlane.example/spliced/internal/contract/op"
+	"harborlane.example/spliced/internal/contract/slot"
 	"harborlane.example/spliced/internal/lab/rig"
-	"harborlane.example/spliced/internal/ln"
-	"harborlane.example/spliced/internal/lnwire"
-	"harborlane.example/spliced/internal/op"
+	"harborlane.example/spliced/internal/protocol/switchkit"
 )
 
 // paysInTheEnd repeats a payment that a split has refused, and checks that it is made once.
@@ -187,7 +187,7 @@ func TestTheSourceOfASplitForgetsWhatHasMoved(t *testing.T) {
 	payer.Wire.Cut()
 	hub.ShardOf(hash[:]).Stop()
 	w.Advance(2 * holdFor)
-	w.Mine(int(rig.Sent[*lnwire.UpdateAddHTLC](payer.Out)[0].Expiry) - int(w.Chain.Tip().Height) - htlcswitch.HoldMargin)
+	w.Mine(int(rig.Sent[*lnwire.UpdateAddHTLC](payer.Out)[0].Expiry) - int(w.Chain.Tip().Height) - switchkit.HoldMargin)
 	payer.Wire.Connect()
 	w.Run()
 	require.Nil(t, parked.Answer, "only the owner of the payee may refuse it")

@@ -3,9 +3,9 @@ package shard_test
 import (
 	"testing"
 
+	"harborlane.example/spliced/internal/base/ln"
+	"harborlane.example/spliced/internal/contract/op"
 	"harborlane.example/spliced/internal/lab/rig"
-	"harborlane.example/spliced/internal/ln"
-	"harborlane.example/spliced/internal/op"
 )
 
 func TestMidSplicePeersArePreferredUntilTheLock(t *testing.T) {

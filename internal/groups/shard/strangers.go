@@ -1,22 +1,27 @@
 package shard
 
 import (
+	"iter"
 	"time"
 
-	"harborlane.example/spliced/internal/groups/group"
-	"harborlane.example/spliced/internal/groups/keyspace"
-	"harborlane.example/spliced/internal/groups/letters"
+	"harborlane.example/spliced/internal/base/format"
+	"harborlane.example/spliced/internal/base/ln"
+	"harborlane.example/spliced/internal/contract/group"
+	"harborlane.example/spliced/internal/contract/keyspace"
 	"harborlane.example/spliced/internal/groups/shard/service"
-	"harborlane.example/spliced/internal/ln"
-	"harborlane.example/spliced/internal/risk"
+	"harborlane.example/spliced/internal/money/risk"
+	"harborlane.example/spliced/internal/protocol/letters"
 )
 
 func init() {
 	keyspace.Declare(keyspace.StrangerLease, keyspace.Bytes("a flag"))
 	keyspace.Declare(keyspace.PayeeLease, keyspace.Bytes("a flag"))
+	keyspace.Declare(keyspace.CloseFeeLease, keyspace.Bytes("a flag"))
 }
 
-var borrowedKeys = [risk.Classes][]byte{risk.Plain: []byte(keyspace.StrangerLease), risk.Windowed: []byte(keyspace.PayeeLease)}
+var borrowedKeys = [risk.Classes][]byte{
+	risk.Plain: []byte(keyspace.StrangerLease), risk.Windowed: []byte(keyspace.PayeeLease), risk.CloseFees: []byte(keyspace.CloseFeeLease),
+}
 
 // strangers is the service that keeps a shard within its leases of the limits on strangers. See risk.Strangers.
 type strangers struct {
@@ -36,7 +41,7 @@ func (s *strangers) start(r *service.Registry) {
 	limited := s.forwards()
 	for class := range risk.Class(risk.Classes) {
 		s.borrowed[class] = s.env.Get(borrowedKeys[class]) != nil
-		s.leases[class] = risk.NewLease(s.Strangers.Most(class), s.borrowed[class], limited && s.env.Overrides() > 0)
+		s.leases[class] = risk.NewLease(s.Strangers.Most(class), s.borrowed[class], limited && s.applies(class) && s.env.Overrides() > 0)
 	}
 	if !limited {
 		return
@@ -48,8 +53,16 @@ func (s *strangers) start(r *service.Registry) {
 	}
 }
 
+// applies reports whether the node has a limit. One with no reserve promises no fees from its wallet.
+func (s *strangers) applies(class risk.Class) bool {
+	return class != risk.CloseFees || s.Coordinator && s.KeepsReserve && format.Has(format.CloseFeeLeases)
+}
+
 // Account implements channel.Strangers.
 func (s *strangers) Account(peer ln.NodeID, class risk.Class) *risk.Account {
+	if !s.applies(class) {
+		return nil
+	}
 	r := s.peers[peer]
 	if r == nil { // for the View of an evicted channel, which has nothing at stake
 		return s.leases[class].NewAccount()
@@ -61,6 +74,43 @@ func (s *strangers) Account(peer ln.NodeID, class risk.Class) *risk.Account {
 		r.accounts[class] = s.leases[class].NewAccount()
 	}
 	return r.accounts[class]
+}
+
+// firstPayment yields what a plain forward will count in each of a peer's accounts, once its channel is opened.
+func (s *strangers) firstPayment(peer ln.NodeID, amount ln.Msat) iter.Seq2[*risk.Account, ln.Msat] {
+	return func(yield func(*risk.Account, ln.Msat) bool) {
+		if plain := s.Account(peer, risk.Plain); plain == nil || !yield(plain, amount) {
+			return
+		}
+		if fees := s.Account(peer, risk.CloseFees); fees != nil {
+			yield(fees, risk.Claims{}.With(amount, false).Fees(s.shared.Market()).Msat())
+		}
+	}
+}
+
+// judgeFirstPayment keeps a channel from being funded for a payment that it would then refuse.
+func (s *strangers) judgeFirstPayment(peer ln.NodeID, amount ln.Msat) (verdict risk.Verdict) {
+	for account, stake := range s.firstPayment(peer, amount) {
+		verdict = max(verdict, account.Judge(stake))
+	}
+	s.orderWaits = s.orderWaits || verdict == risk.Wait
+	return verdict
+}
+
+// reserveFirstPayment counts such a payment until free is called. free is nil for a peer that is outside the limits.
+func (s *strangers) reserveFirstPayment(peer ln.NodeID, amount ln.Msat) (free func()) {
+	var frees []func()
+	for account, stake := range s.firstPayment(peer, amount) {
+		frees = append(frees, account.Reserve(stake))
+	}
+	if frees == nil {
+		return nil
+	}
+	return func() {
+		for _, f := range frees {
+			f()
+		}
+	}
 }
 
 func (s *strangers) stakes() (plain, windowed ln.Msat) {

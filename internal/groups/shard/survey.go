@@ -4,12 +4,12 @@ import (
 	"maps"
 	"time"
 
+	"harborlane.example/spliced/internal/base/ln"
+	"harborlane.example/spliced/internal/bolt/lnwire"
 	"harborlane.example/spliced/internal/chain"
-	"harborlane.example/spliced/internal/groups/group"
+	"harborlane.example/spliced/internal/contract/group"
+	"harborlane.example/spliced/internal/contract/op"
 	"harborlane.example/spliced/internal/groups/shard/service"
-	"harborlane.example/spliced/internal/ln"
-	"harborlane.example/spliced/internal/lnwire"
-	"harborlane.example/spliced/internal/op"
 )
 
 // A chain server that has lost its own peers looks like a chain with no new block. So a node asks some of
@@ -73,7 +73,7 @@ func (s *survey) askHeights() (wake time.Time) {
 		s.asked = now
 	}
 	due := s.asked.Add(every.inDoubt)
-	if s.moved.After(s.asked) && s.blocks.Blind() == "" {
+	if s.moved.After(s.asked) && s.blocks.ChainUnsynced() == "" {
 		due = group.Sooner(s.moved.Add(every.inDoubt), s.asked.Add(every.otherwise))
 	}
 	if first := s.light() && !s.met.After(s.blocks.Awake()); now.Before(due) && !first {
@@ -111,7 +111,7 @@ func (s *survey) askUnlessResting(r *remote) {
 	if r.conn.Init.Has(lnwire.Metered) {
 		s.resting[r.id] = s.shared.Now
 	}
-	r.conn.Out = append(r.conn.Out, &lnwire.AskHeight{})
+	r.recovery.AskHeight()
 	s.flush(r)
 }
 

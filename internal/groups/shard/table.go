@@ -7,28 +7,33 @@ import (
 	"slices"
 	"time"
 
-	"harborlane.example/spliced/internal/channel"
-	"harborlane.example/spliced/internal/groups/group"
-	"harborlane.example/spliced/internal/ln"
-	"harborlane.example/spliced/internal/op"
+	"harborlane.example/spliced/internal/base/ln"
+	"harborlane.example/spliced/internal/contract/group"
+	"harborlane.example/spliced/internal/contract/op"
+	"harborlane.example/spliced/internal/groups/recovery/channels"
+	"harborlane.example/spliced/internal/protocol/channel"
 )
 
 // entry is a channel with the shard's notes on it.
 type entry struct {
 	*channel.Channel
-	remote                 *remote
-	isSplicing, isBackedUp bool
-	isRepeat, saleEnded    bool
-	isReady, isTouched     bool
-	isWaiting, gone        bool
-	isActive, isPaused     bool
-	isEnrolled, isEvicted  bool
-	timer                  booking
+	remote                *remote
+	isSplicing            bool
+	saleEnded             bool
+	isReady, isTouched    bool
+	isWaiting, gone       bool
+	isActive, isPaused    bool
+	isEnrolled, isEvicted bool
+	// warmedIn is the shard's stay in the cache in which the channel was last loaded into it.
+	warmedIn uint32
+	timer    booking
 	summary
-	bumps []*group.Call
+	recovery channels.Channel
+	bumps    []*group.Call
 	// logged is the status in its last event.
 	logged op.ChannelStatus
 	watch  watch
+	ward   *ward
 	// copiedTo is the height up to which other shards have been sent the preimages that its peer has not signed for.
 	copiedTo int32
 }
@@ -90,12 +95,18 @@ func withoutSorted(list []*entry, e *entry) []*entry {
 
 // Add enters a channel of a peer, and touches it.
 func (t *table) Add(c *channel.Channel, r *remote) *entry {
-	e := &entry{Channel: c, remote: r, summary: summary{alias: c.Alias}}
-	at, _ := slices.BinarySearchFunc(t.ordered, c.Alias, compareAlias)
-	t.ordered, t.byAlias[c.Alias] = slices.Insert(t.ordered, at, e), e
-	r.channels = append(r.channels, e)
-	t.Touch(e)
+	e := &entry{Channel: c, remote: r, summary: summary{alias: c.Alias}, recovery: channels.NewChannel(c, &r.recovery)}
+	t.Enter(e)
 	return e
+}
+
+// Enter is Add for a new entry, or for one that Evict has returned.
+func (t *table) Enter(e *entry) {
+	e.gone, e.isEvicted, e.isActive = false, false, false
+	at, _ := slices.BinarySearchFunc(t.ordered, e.alias, compareAlias)
+	t.ordered, t.byAlias[e.alias] = slices.Insert(t.ordered, at, e), e
+	e.remote.channels = append(e.remote.channels, e)
+	t.Touch(e)
 }
 
 // Reassign gives a channel to the peer that has turned out to be its own.
@@ -117,12 +128,14 @@ func (t *table) Remove(e *entry) {
 	e.gone = true
 }
 
-// Evict forgets the channels of a peer. They must have been saved.
-func (t *table) Evict(r *remote) {
-	for _, e := range slices.Clone(r.channels) {
+// Evict forgets the channels of a peer, and returns them. They must have been saved.
+func (t *table) Evict(r *remote) []*entry {
+	evicted := slices.Clone(r.channels)
+	for _, e := range evicted {
 		t.Remove(e)
 		e.isEvicted = true
 	}
+	return evicted
 }
 
 // DropReleased forgets the channels that have been marked as gone because their slots have moved.

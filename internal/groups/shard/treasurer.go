@@ -5,12 +5,12 @@ import (
 	"slices"
 	"time"
 
-	"harborlane.example/spliced/internal/channel"
-	"harborlane.example/spliced/internal/channel/splicing"
+	"harborlane.example/spliced/internal/base/ln"
+	"harborlane.example/spliced/internal/contract/op"
 	"harborlane.example/spliced/internal/groups/shard/service"
-	"harborlane.example/spliced/internal/ln"
-	"harborlane.example/spliced/internal/op"
-	"harborlane.example/spliced/internal/treasury"
+	"harborlane.example/spliced/internal/money/treasury"
+	"harborlane.example/spliced/internal/protocol/channel"
+	"harborlane.example/spliced/internal/protocol/channel/splicing"
 )
 
 const (
@@ -124,7 +124,7 @@ func reclaiming(e *entry) bool {
 func (s *treasurer) yield(e *entry) {
 	if reclaiming(e) && e.Splicer.Splices()[0].Status == op.SpliceQueued {
 		s.table.Touch(e)
-		e.Activity.LastReclaim = op.Unix(s.shared.Now)
+		e.Activity.LastReclaim = op.Unix(s.shared.Date())
 		_, _ = e.Splicer.CancelSplice(e.Request.Key) // One that cannot be withdrawn takes its course.
 	}
 }
@@ -147,7 +147,7 @@ func (s *treasurer) reclaimIdle() {
 // outdated reports whether a reclaim's customer has come back to the channel, or cannot be woken for it.
 func (s *treasurer) outdated(e *entry) bool {
 	asked := e.Request.Created
-	return e.Activity.LastUsed >= op.Unix(asked) || e.PeerRequest != nil || s.shared.Now.Sub(asked) >= reclaimPatience || !e.Splicer.WorthWaitingFor()
+	return e.Activity.LastUsed >= op.Unix(asked) || e.PeerRequest != nil || s.shared.Date().Sub(asked) >= reclaimPatience || !e.Splicer.WorthWaitingFor()
 }
 
 // idleChannels finds up to limit channels to reclaim, without reading the store.
@@ -172,7 +172,7 @@ func (s *treasurer) idleChannels(limit int) (aliases []ln.ShortID) {
 }
 
 func (s *treasurer) reclaimable(idle channel.Idleness, local ln.Msat) ln.Sat {
-	return s.Treasury.Reclaimable(s.shared.Now, idle.LastUsed, idle.LastReclaim, local.Sat())
+	return s.Treasury.Reclaimable(s.shared.Date(), idle.LastUsed, idle.LastReclaim, local.Sat())
 }
 
 func (s *treasurer) exempt(peer ln.NodeID) bool {
@@ -183,7 +183,7 @@ func (s *treasurer) exempt(peer ln.NodeID) bool {
 // It leaves what a customer has bought for as long as that was promised. What it keeps must be spendable, so that comes on top of our reserve.
 func (s *treasurer) reclaim(e *entry) {
 	amount := s.reclaimable(e.Activity.Idleness, e.View().Spendable)
-	e.Activity.LastReclaim = op.Unix(s.shared.Now)
+	e.Activity.LastReclaim = op.Unix(s.shared.Date())
 	promised := e.Opening.PromisedFor() > 0 || e.Splicer.CapacityPromised()
 	if amount > 0 && e.Settles && !promised && e.Splicer.WorthWaitingFor() {
 		s.splice(e, fmt.Sprintf("treasury reclaim %v-%d", e.Alias, e.Activity.LastReclaim), -amount)

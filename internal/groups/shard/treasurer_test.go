@@ -6,15 +6,15 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"harborlane.example/spliced/internal/base/ln"
+	"harborlane.example/spliced/internal/bolt/lsps"
 	"harborlane.example/spliced/internal/chain"
 	"harborlane.example/spliced/internal/chain/chaintest"
-	"harborlane.example/spliced/internal/groups/slot"
+	"harborlane.example/spliced/internal/contract/op"
+	"harborlane.example/spliced/internal/contract/slot"
 	"harborlane.example/spliced/internal/lab/rig"
-	"harborlane.example/spliced/internal/ln"
-	"harborlane.example/spliced/internal/lsps"
+	"harborlane.example/spliced/internal/money/treasury"
 	"harborlane.example/spliced/internal/network/named"
-	"harborlane.example/spliced/internal/op"
-	"harborlane.example/spliced/internal/treasury"
 )
 
 const treasuryFee ln.Sat = 5_000

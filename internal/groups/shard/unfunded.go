@@ -3,8 +3,8 @@ package shard
 import (
 	"slices"
 
-	"harborlane.example/spliced/internal/channel"
-	"harborlane.example/spliced/internal/lnwire"
+	"harborlane.example/spliced/internal/bolt/lnwire"
+	"harborlane.example/spliced/internal/protocol/channel"
 )
 
 // Bounds on channels that peers have opened and not yet funded. Those cost nothing, and nor do node

@@ -4,8 +4,8 @@ import (
 	"testing"
 	"time"
 
+	"harborlane.example/spliced/internal/contract/op"
 	"harborlane.example/spliced/internal/lab/rig"
-	"harborlane.example/spliced/internal/op"
 )
 
 func TestAHaltedNodeClosesNoYoungerChannelBeforeItsRecovery(t *testing.T) {

@@ -8,14 +8,14 @@ import (
 	"github.com/btcsuite/btcd/wire/v2"
 	"github.com/stretchr/testify/require"
 
+	"harborlane.example/spliced/internal/base/ln"
+	"harborlane.example/spliced/internal/bolt/lnwire"
+	"harborlane.example/spliced/internal/bolt/lsps"
 	"harborlane.example/spliced/internal/chain/chaintest"
-	"harborlane.example/spliced/internal/groups/group/grouptest"
+	"harborlane.example/spliced/internal/contract/group/grouptest"
+	"harborlane.example/spliced/internal/contract/op"
 	"harborlane.example/spliced/internal/lab/rig"
-	"harborlane.example/spliced/internal/ln"
-	"harborlane.example/spliced/internal/lnwire"
-	"harborlane.example/spliced/internal/lsps"
-	"harborlane.example/spliced/internal/op"
-	"harborlane.example/spliced/internal/risk"
+	"harborlane.example/spliced/internal/money/risk"
 )
 
 const largestFirst ln.Msat = 500_000_000
@@ -45,7 +45,7 @@ func (m *market) refuse(from *rig.Node, n int, amount ln.Msat) {
 	for range n {
 		m.join(m.Key())
 		pay := m.invoice(amount)
-		pay.Hash[0]++
+		m.spoil(pay)
 		pays = append(pays, pay)
 	}
 	for _, pay := range pays {

@@ -4,9 +4,9 @@ import (
 	"slices"
 	"time"
 
-	"harborlane.example/spliced/internal/groups/letters"
+	"harborlane.example/spliced/internal/contract/op"
 	"harborlane.example/spliced/internal/groups/shard/service"
-	"harborlane.example/spliced/internal/op"
+	"harborlane.example/spliced/internal/protocol/letters"
 )
 
 // waitlist is the service that tells the coordinator which channels wait for a settlement.

@@ -6,10 +6,11 @@ import (
 	"time"
 
 	"harborlane.example/spliced/internal/chain"
-	"harborlane.example/spliced/internal/channel"
-	"harborlane.example/spliced/internal/groups/group"
+	"harborlane.example/spliced/internal/contract/group"
+	"harborlane.example/spliced/internal/contract/op"
 	"harborlane.example/spliced/internal/groups/shard/service"
-	"harborlane.example/spliced/internal/op"
+	"harborlane.example/spliced/internal/protocol/channel"
+	"harborlane.example/spliced/internal/sys/prefetch"
 )
 
 // A hub watches each channel that has HTLCs, because one that expires on a sleeping phone closes it.
@@ -36,6 +37,8 @@ type watch struct {
 	height int32
 	// needed says that the channel had HTLCs when it was last saved, which spares a look at one that is done.
 	needed bool
+	// restsUntil, if set, says that it then had only settled HTLCs, which both ends leave until that time.
+	restsUntil time.Time
 }
 
 // waker is the service that pings the peers whose HTLCs are unfinished, and has them woken if they do not answer.
@@ -62,7 +65,20 @@ func (s *waker) saveWatched(e *entry) (viewChanged bool) {
 	if stirred || viewChanged {
 		s.watchAfresh(e)
 	}
+	s.noteRest(e)
 	return viewChanged
+}
+
+// noteRest finds out, while a channel is in the cache, whether the next look at it would only find it resting. Most would.
+func (s *waker) noteRest(e *entry) {
+	e.watch.restsUntil = time.Time{}
+	if e.MidRound() {
+		return
+	}
+	if h := e.Unfinished(); h.Settled && s.shared.Now.Before(h.RestsUntil) {
+		e.watch.restsUntil = h.RestsUntil
+		s.lookAgainBefore(&e.watch, h)
+	}
 }
 
 func (s *waker) watchAfresh(e *entry) {
@@ -85,7 +101,16 @@ func (s *waker) lookIn() (next time.Time) {
 	if s.due.IsZero() || now.Before(s.due) {
 		return s.due
 	}
-	due := slices.DeleteFunc(s.watched.take(now), func(e *entry) bool { return !e.watch.needed })
+	due := s.watched.take(now)
+	prefetch.All(due)
+	due = slices.DeleteFunc(due, func(e *entry) bool {
+		v := &e.watch
+		rests := v.needed && now.Before(v.restsUntil) && s.shared.Height < v.height
+		if rests {
+			s.watched.book(e, &v.due, v.restsUntil.Add(quietFor))
+		}
+		return rests || !v.needed
+	})
 	warm(due)
 	for _, e := range due {
 		s.watched.book(e, &e.watch.due, s.look(e))

@@ -4,9 +4,9 @@ import (
 	"testing"
 	"time"
 
+	"harborlane.example/spliced/internal/bolt/lnwire"
 	"harborlane.example/spliced/internal/lab/rig"
-	"harborlane.example/spliced/internal/lnwire"
-	"harborlane.example/spliced/internal/risk"
+	"harborlane.example/spliced/internal/money/risk"
 )
 
 func TestAnOrderAsksForTheWindowOnlyIfItsBuyerHasIt(t *testing.T) {

@@ -13,10 +13,10 @@ import (
 
 	"github.com/btcsuite/btcd/wire/v2"
 
+	"harborlane.example/spliced/internal/base/ln"
+	"harborlane.example/spliced/internal/contract/op"
 	"harborlane.example/spliced/internal/lab/record"
 	"harborlane.example/spliced/internal/lab/workload"
-	"harborlane.example/spliced/internal/ln"
-	"harborlane.example/spliced/internal/op"
 )
 
 type span = workload.Span
@@ -46,6 +46,7 @@ type auditor struct {
 	bystanders []*bystanders
 	overload   overload
 	slowness   slowness
+	added      added
 	// firstPayments is what the merchants paid to new users.
 	firstPayments ln.Msat
 	// remotes has one for each public channel.
@@ -89,6 +90,7 @@ type peerAlias struct {
 func Judge(plan *workload.Schedule, run *record.Run, pages iter.Seq[record.Page]) *Result {
 	a := &auditor{plan: plan, run: run, result: NewResult(plan, run.Rig), ledger: newLedger(run.Chain)}
 	a.overload = overload{surge: plan.Surge(), bySecond: map[int]*histogram{}}
+	a.added = added{bySecond: map[int]*histogram{}}
 	a.sort()
 	for _, e := range run.Errors {
 		a.fail("A call that should have worked failed: %s", e)

@@ -9,9 +9,9 @@ import (
 	"github.com/btcsuite/btcd/chainhash/v2"
 	"github.com/btcsuite/btcd/wire/v2"
 
+	"harborlane.example/spliced/internal/base/ln"
 	"harborlane.example/spliced/internal/lab/record"
 	"harborlane.example/spliced/internal/lab/workload"
-	"harborlane.example/spliced/internal/ln"
 )
 
 // lockDepth is the promised number of confirmations. It is not taken from the node, which is on trial.

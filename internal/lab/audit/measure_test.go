@@ -10,10 +10,10 @@ import (
 	"github.com/btcsuite/btcd/wire/v2"
 	"github.com/stretchr/testify/require"
 
+	"harborlane.example/spliced/internal/base/ln"
+	"harborlane.example/spliced/internal/contract/op"
 	"harborlane.example/spliced/internal/lab/record"
 	"harborlane.example/spliced/internal/lab/workload"
-	"harborlane.example/spliced/internal/ln"
-	"harborlane.example/spliced/internal/op"
 )
 
 // These tests pin down the definitions on records made by hand. Package bench has the tests that
@@ -208,7 +208,7 @@ func TestUsageCoversTheMeasuredIntervalOnly(t *testing.T) {
 	require.InDelta(t, 3*9050, r.HubRecordBytes*float64(max(1, r.Replicas)), 0.01)
 	require.InDelta(t, 905, r.HubAllocations, 0.01)
 	require.InDelta(t, 90500, r.HubAllocatedBytes, 0.01)
-	require.Equal(t, Second{T: 50, Payments: 1, Offered: 1, P99Admitted: Millis(sec(0.1)), HubCPU: 1000, HubDiskBytes: 100}, r.Timeline[50])
+	require.Equal(t, Second{T: 50, Payments: 1, Offered: 1, P50Added: Millis(sec(0.1)), P99Added: Millis(sec(0.1)), P99Admitted: Millis(sec(0.1)), HubCPU: 1000, HubDiskBytes: 100}, r.Timeline[50])
 	require.Equal(t, 2, r.Connections)
 }
 
@@ -320,7 +320,7 @@ func TestASuspensionExcusesOnlyItsOwnPause(t *testing.T) {
 }
 
 func TestAMachineThatGoesBadExcusesTenSecondsAtMost(t *testing.T) {
-	for kind, disturbed := range map[workload.FaultKind]int{workload.HungDisk: 1, workload.SlowCPU: 1, workload.SlowLink: 1, workload.Blind: 0} {
+	for kind, disturbed := range map[workload.FaultKind]int{workload.HungDisk: 1, workload.SlowCPU: 1, workload.SlowLink: 1, workload.ChainUnsynced: 0} {
 		s := newScene()
 		s.run.Faults = []record.Fault{{Kind: kind, Machine: 1, Span: during(10, 60)}}
 		s.pay(19.9, 21)

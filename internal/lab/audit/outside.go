@@ -3,9 +3,9 @@ package audit
 import (
 	"slices"
 
+	"harborlane.example/spliced/internal/base/ln"
 	"harborlane.example/spliced/internal/lab/record"
 	"harborlane.example/spliced/internal/lab/workload"
-	"harborlane.example/spliced/internal/ln"
 )
 
 // Outside sums up the payments to and from the remote nodes.

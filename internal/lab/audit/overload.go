@@ -4,13 +4,16 @@ import (
 	"slices"
 	"time"
 
+	"harborlane.example/spliced/internal/contract/op"
 	"harborlane.example/spliced/internal/lab/record"
 	"harborlane.example/spliced/internal/lab/workload"
-	"harborlane.example/spliced/internal/op"
 )
 
 // steadySeconds is the length of the spans whose successes are compared, and of the calm that counts as a recovery.
 const steadySeconds = 5
+
+// surgeRetries is for how long after a surge its payments may still be retried.
+const surgeRetries = 30 * time.Second
 
 // Surge is how the hub fared in the workload's surge, and after it.
 type Surge struct {
@@ -112,6 +115,23 @@ func (a *auditor) reportOverload() {
 		Start: o.surge.Start.Seconds(), End: o.surge.End.Seconds(), Outcomes: r.Surge.Outcomes,
 		Offered: float64(r.Surge.Payments) / o.surge.Length().Seconds(), Goodput: a.goodput(o.surge), Least: a.leastGoodput(o.surge),
 		P99Admitted: o.inSurge.percentile(99), Backlog: Millis(max(0, o.backlogEnd-o.surge.End)), Recovery: a.recovery(o.surge.End),
+	}
+	a.judgeSurge()
+}
+
+// mayShed reports whether the limit on goodput judges a payment, in place of the share that must succeed.
+func (a *auditor) mayShed(pay *workload.Payment) bool {
+	surge := a.overload.surge
+	return a.plan.Limits.SurgeGoodput > 0 && surge.Start <= pay.At && pay.At <= surge.End+surgeRetries
+}
+
+func (a *auditor) judgeSurge() {
+	s, limits := a.result.Surge, a.plan.Limits
+	if least := limits.SurgeGoodput * a.plan.Scale * a.plan.Load; s.Least < least {
+		a.fail("The leanest %d s of the surge had %.0f successes a second, under the limit of %.0f", steadySeconds, s.Least, least)
+	}
+	if limits.SurgeP99 > 0 && s.P99Admitted > Millis(limits.SurgeP99) {
+		a.fail("The p99 latency of the surge's admitted attempts is %v, over the limit of %v", s.P99Admitted, Millis(limits.SurgeP99))
 	}
 }
 

@@ -5,9 +5,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"harborlane.example/spliced/internal/contract/op"
 	"harborlane.example/spliced/internal/lab/record"
 	"harborlane.example/spliced/internal/lab/workload"
-	"harborlane.example/spliced/internal/op"
 )
 
 func TestAnOverloadedRunReportsWhatWasAdmittedAndItsLeanestSeconds(t *testing.T) {
@@ -43,7 +43,33 @@ func TestASurgeInTheWarmUpIsReported(t *testing.T) {
 		Start: 10, End: 20, Offered: 2, Goodput: 1.2, Least: 1, P99Admitted: Millis(sec(0.4)), Backlog: Millis(sec(7.9)), Recovery: Millis(sec(3)),
 		Outcomes: Outcomes{Payments: 20, Over1s: 10, Over5s: 10, Slowest: Millis(sec(8.4))},
 	}, r.Surge)
-	require.Equal(t, Second{T: 12, Offered: 2, Payments: 1, Refused: 1, Slow: 1, Late: 1, P99Admitted: Millis(sec(0.2))}, r.Timeline[12])
+	require.Equal(t, Second{T: 12, Offered: 2, Payments: 1, Refused: 1, Slow: 1, Late: 1, P50Added: Millis(sec(0.2)), P99Added: Millis(sec(8.4)), P99Admitted: Millis(sec(0.2))}, r.Timeline[12])
+}
+
+func TestASurgeIsJudgedByItsGoodputAndItsAdmittedAttempts(t *testing.T) {
+	judge := func(goodput, p99, lostAt float64) string {
+		s := newScene()
+		s.plan.Warmup, s.plan.Duration, s.plan.Scale, s.plan.Load = sec(60), sec(70), 0.5, 4
+		s.plan.Limits.SurgeGoodput, s.plan.Limits.SurgeP99 = goodput, sec(p99)
+		s.plan.Flows = []workload.Flow{{Rate: workload.Curve{
+			{Seconds: 9, Value: 1}, {Seconds: 10, Value: 4}, {Seconds: 20, Value: 4}, {Seconds: 21, Value: 1},
+		}}}
+		for at := 0.5; at < 70; at++ {
+			s.pay(at, at+0.2)
+			if at == lostAt {
+				s.pay(at, at+31.1, during(at, at+31)) // Too late to have succeeded.
+				s.run.Sent[s.plan.Count-1].Attempts[0].Code = op.Busy
+			}
+		}
+		_, failures := s.judge()
+		return failures
+	}
+	require.NotRegexp(t, "surge|undisturbed", judge(0.5, 0.3, 10.5)+judge(0.5, 0.3, 49.5))
+	require.Contains(t, judge(0.6, 0.3, 10.5), "leanest 5 s of the surge")
+	require.Contains(t, judge(0.5, 0.1, 10.5), "admitted attempts")
+	require.Contains(t, judge(0.5, 0.3, 9.5), "undisturbed", "one before the surge must succeed")
+	require.Contains(t, judge(0.5, 0.3, 50.5), "undisturbed", "as must one over 30 s after it")
+	require.Contains(t, judge(0, 0.3, 10.5), "undisturbed", "and all, with no limit on goodput")
 }
 
 func TestPaymentsInAFaultWindowAndAtTheReturnAreReported(t *testing.T) {

@@ -7,9 +7,9 @@ import (
 	"slices"
 	"time"
 
+	"harborlane.example/spliced/internal/contract/op"
 	"harborlane.example/spliced/internal/lab/record"
 	"harborlane.example/spliced/internal/lab/workload"
-	"harborlane.example/spliced/internal/op"
 )
 
 // Class says which limit a payment's latency is held to.
@@ -75,6 +75,7 @@ func (a *auditor) judgePayments(pages iter.Seq[record.Page]) {
 	}
 	a.judgeTallies(t)
 	a.reportBystanders()
+	a.reportAdded()
 	a.reportOverload()
 	a.reportWindows()
 }
@@ -258,7 +259,7 @@ func (a *auditor) count(t *tallies, pay *workload.Payment, sent *record.Sent, an
 	if answered && pay.Hold > 0 {
 		own.held++
 	}
-	if class != Disturbed {
+	if class != Disturbed && !a.mayShed(pay) {
 		own.undisturbed++
 		if succeeded {
 			own.succeeded++
@@ -275,6 +276,7 @@ func (a *auditor) count(t *tallies, pay *workload.Payment, sent *record.Sent, an
 	a.result.Outcomes.add(p)
 	a.countOverload(p)
 	a.countWindows(p)
+	a.countAdded(p)
 	if pay.At < a.plan.Warmup {
 		return
 	}

@@ -7,12 +7,12 @@ import (
 	"slices"
 	"time"
 
+	"harborlane.example/spliced/internal/contract/op"
 	"harborlane.example/spliced/internal/lab/record"
 	"harborlane.example/spliced/internal/lab/workload"
-	"harborlane.example/spliced/internal/op"
 )
 
-// Result is a run's verdict and figures. docs/lab.md describes the keys.
+// Result is a run's verdict and figures. docs/internals/lab.md describes the keys.
 type Result struct {
 	Pass     bool     `json:"pass"`
 	Failures []string `json:"failures"`
@@ -47,6 +47,8 @@ type Result struct {
 	ClassPayments    map[Class]int    `json:"class_payments"`
 	P50              map[Class]Millis `json:"p50_ms"`
 	P99              map[Class]Millis `json:"p99_ms"`
+	P50Added         Millis           `json:"p50_added_ms"`
+	P99Added         Millis           `json:"p99_added_ms"`
 	P99Admitted      Millis           `json:"p99_admitted_ms"`
 	LeastPerS        float64          `json:"least_payments_per_s"`
 	P99Lag           Millis           `json:"p99_generator_lag_ms"`
@@ -111,6 +113,8 @@ type Result struct {
 	Timeline   []Second    `json:"timeline"`
 
 	SlowPeriods []SlowPeriod `json:"slow_periods,omitempty"`
+	// PeersStalled says that most slow payments were in periods through which the peers stalled. It excuses none.
+	PeersStalled bool `json:"peers_stalled"`
 }
 
 // Leads counts how groups changed their leaders. SlowMoves are among the Handovers.
@@ -186,6 +190,8 @@ type Second struct {
 	Refused      int    `json:"refused"`
 	Failed       int    `json:"failed"`
 	Slow         int    `json:"slow"`
+	P50Added     Millis `json:"p50_added_ms"`
+	P99Added     Millis `json:"p99_added_ms"`
 	P99Admitted  Millis `json:"p99_admitted_ms"`
 	HubCPU       int64  `json:"hub_cpu_us"`
 	HubWait      int64  `json:"hub_cpu_wait_us"`

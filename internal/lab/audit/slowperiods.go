@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"harborlane.example/spliced/internal/groups/slot"
+	"harborlane.example/spliced/internal/contract/slot"
 	"harborlane.example/spliced/internal/lab/workload"
 )
 
@@ -23,6 +23,9 @@ type SlowPeriod struct {
 	PeerHost Suspect `json:"peers_host"`
 	// Machines has the means over these seconds.
 	Machines []Machine `json:"machines"`
+	// Peers has them for the suspected peers host. PeersStalled says that its workers' stalls add up to the whole period.
+	Peers        Host `json:"peers"`
+	PeersStalled bool `json:"peers_stalled"`
 }
 
 // Suspect is the one of its kind that the most slow payments passed through.
@@ -80,6 +83,7 @@ func (a *auditor) reportSlowPeriods() {
 		p := &periods[len(periods)-1]
 		p.End, p.Offered, p.Slow = s.T+1, p.Offered+s.Offered, p.Slow+s.Slow
 	}
+	var slow, slowInStalls int
 	for i := range periods {
 		p := &periods[i]
 		p.Machine = a.suspect(p, func(s slowSecond) passages { return s.machines })
@@ -87,8 +91,18 @@ func (a *auditor) reportSlowPeriods() {
 		p.Peer = a.suspect(p, func(s slowSecond) passages { return s.peers })
 		p.PeerHost = a.suspect(p, func(s slowSecond) passages { return s.peerHosts })
 		p.Machines = a.machines(p.Start, p.End)
+		if p.PeerHost.Number < len(a.run.PeerHosts) {
+			// A stall is counted when it ends, and a payment is still under way in the second after it was due.
+			p.Peers = hostOf(usageIn(a.run.PeerHosts[p.PeerHost.Number], p.Start, p.End+1))
+			p.Peers.Slow = p.PeerHost.Slow
+		}
+		p.PeersStalled = time.Duration(p.Peers.Stalls) >= time.Duration(p.End-p.Start)*time.Second
+		slow += p.Slow
+		if p.PeersStalled {
+			slowInStalls += p.Slow
+		}
 	}
-	a.result.SlowPeriods = periods
+	a.result.SlowPeriods, a.result.PeersStalled = periods, 2*slowInStalls > slow
 }
 
 func (a *auditor) suspect(p *SlowPeriod, kind func(slowSecond) passages) (most Suspect) {

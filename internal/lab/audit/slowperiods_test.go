@@ -27,3 +27,17 @@ func TestASlowPeriodNamesWhatItsPaymentsHadInCommon(t *testing.T) {
 	require.Equal(t, Host{Slow: 1}, first.Machines[0].Host)
 	require.Equal(t, Host{Slow: 2, Stalls: Millis(sec(1.4))}, first.Machines[1].Host)
 }
+
+func TestStalledPeersAreNamedAndExcuseNothing(t *testing.T) {
+	for stall, named := range map[float64]bool{0.2: false, 1.5: true} {
+		s := newScene()
+		s.run.PeerHosts = []record.HostUsage{{6: {Counters: record.Counters{StallTime: int64(sec(stall))}}}}
+		for range leastJudged {
+			s.pay(5.5, 7)
+		}
+		r, failures := s.judge()
+		require.Equal(t, named, r.PeersStalled)
+		require.Equal(t, Millis(sec(stall)), r.SlowPeriods[0].Peers.Stalls)
+		require.Contains(t, failures, "The p99 latency of clear payments")
+	}
+}

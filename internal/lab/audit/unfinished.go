@@ -3,9 +3,9 @@ package audit
 import (
 	"slices"
 
+	"harborlane.example/spliced/internal/base/ln"
+	"harborlane.example/spliced/internal/contract/op"
 	"harborlane.example/spliced/internal/lab/record"
-	"harborlane.example/spliced/internal/ln"
-	"harborlane.example/spliced/internal/op"
 )
 
 // A run that did not drain has failed, but the ends of its channels were read while money was moving, and

@@ -48,6 +48,9 @@ type Bench struct {
 
 // New plans a run and starts nothing. An error means that the workload or the options are at fault.
 func New(w *workload.Workload, o Options) (b *Bench, err error) {
+	if o.AboveDust {
+		w = w.AboveDust()
+	}
 	b = &Bench{file: w, plan: sync.OnceValues(func() (*workload.Schedule, error) { return w.Plan(o.Scale, o.Load) })}
 	if err := w.CheckSize(o.Scale, o.Load); err != nil {
 		return nil, err

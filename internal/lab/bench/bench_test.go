@@ -20,19 +20,20 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"harborlane.example/spliced/internal/app/config"
+	"harborlane.example/spliced/internal/contract/op"
 	"harborlane.example/spliced/internal/lab/audit"
 	"harborlane.example/spliced/internal/lab/peers"
 	"harborlane.example/spliced/internal/lab/proc"
 	"harborlane.example/spliced/internal/lab/record"
+	"harborlane.example/spliced/internal/lab/tier"
 	"harborlane.example/spliced/internal/lab/workload"
-	"harborlane.example/spliced/internal/op"
 )
 
 func TestMain(m *testing.M) {
 	if len(os.Args) == 3 && os.Args[1] == proc.Command {
 		panic(ServeChild(os.Args[2]))
 	}
-	os.Exit(m.Run())
+	tier.Main(m)
 }
 
 // small has a little of everything, and no limit that a busy machine could break.

@@ -11,11 +11,11 @@ import (
 	"time"
 
 	"harborlane.example/spliced/internal/app/node"
+	"harborlane.example/spliced/internal/base/ln"
 	"harborlane.example/spliced/internal/lab/audit"
 	"harborlane.example/spliced/internal/lab/peers"
 	"harborlane.example/spliced/internal/lab/proc"
 	"harborlane.example/spliced/internal/lab/record"
-	"harborlane.example/spliced/internal/ln"
 )
 
 const (
@@ -35,6 +35,8 @@ type crowd struct {
 	holders  []*hand
 	byID     map[ln.NodeID]*hand
 	channels []record.Channel
+	// routingAddrs is where its routing peers listen, by their numbers.
+	routingAddrs map[int]string
 	// onDuty ends with the drain.
 	onDuty  context.Context
 	relieve context.CancelFunc
@@ -75,6 +77,11 @@ func (c *crowd) play(ctx context.Context) (*audit.Result, error) {
 			return err
 		} else if first != self {
 			return errors.New("a peers host with this index has been started before")
+		}
+		release, err := c.postRoutingAddrs(ctx)
+		defer release()
+		if err != nil {
+			return err
 		}
 		return c.eachMilestone(ctx, c.name, c.takeStock)
 	})
@@ -137,6 +144,8 @@ func (c *crowd) takeStock(ctx context.Context, m milestone) (s stock, err error)
 		s, err = c.readBack(ctx, m)
 	case closesDue:
 		err = c.forceClose(ctx)
+	case evicting:
+		_, err = askAll(ctx, c.hands, peers.Leave, proc.None{})
 	}
 	return s, err
 }
@@ -172,7 +181,7 @@ func (c *crowd) startPeers(ctx context.Context) error {
 		return peers.Config{
 			Part: c.Plan.Part(h.peers), Payments: h.payments, Dir: c.dataDir(h.name), Chain: access,
 			TapAll: c.Outside || len(c.file.Faults) > 0, FullOnions: c.FullOnions, NoForeground: c.NoForeground,
-			IgnoreRetryAfter: c.IgnoreRetryAfter, InTurns: c.inTurns(),
+			IgnoreRetryAfter: c.IgnoreRetryAfter, InTurns: c.inTurns(), RoutingAddrs: c.routingAddrs,
 		}
 	})
 	return err

@@ -9,11 +9,11 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"harborlane.example/spliced/internal/base/ln"
 	"harborlane.example/spliced/internal/lab/peers"
 	"harborlane.example/spliced/internal/lab/proc"
 	"harborlane.example/spliced/internal/lab/record"
 	"harborlane.example/spliced/internal/lab/workload"
-	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/sys/bell"
 )
 

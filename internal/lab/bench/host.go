@@ -24,6 +24,8 @@ const (
 	retryEvery = 200 * time.Millisecond
 	// partingTime is how long a host tries to have its last word heard.
 	partingTime = 5 * time.Second
+	// traceLead is how long before a fault its execution trace begins.
+	traceLead = time.Second
 )
 
 // host is what the roles have in common: child processes, tasks, the board and the clock.
@@ -219,19 +221,26 @@ func (h *host) meter(ctx context.Context, read func() record.Usage, note func(us
 	}
 }
 
+// profile has each process write its profiles, and an execution trace from just before each fault's time.
 func (h *host) profile(ctx context.Context) error {
-	for _, at := range []time.Duration{h.file.Warmup, h.file.Duration} {
-		if !h.Profile || !h.clock.Until(ctx, at) {
-			return nil
-		}
-		for child, name := range h.running() {
-			method, path := proc.StartProfile, name+".pprof"
-			if at == h.file.Duration {
-				method, path = proc.EndProfile, name+".heap.pprof"
+	if !h.Profile {
+		return nil
+	}
+	write := func(at time.Duration, method proc.Method[string, proc.None], suffix string) {
+		h.tasks.Go(func() {
+			if !h.clock.Until(ctx, at) {
+				return
 			}
-			// A process that a fault has just hit has no profile.
-			h.tasks.Go(func() { _, _ = method.Call(ctx, child, filepath.Join(h.Dir, path)) })
-		}
+			for child, name := range h.running() {
+				// A process that a fault has just hit has no profile.
+				h.tasks.Go(func() { _, _ = method.Call(ctx, child, filepath.Join(h.Dir, name+suffix)) })
+			}
+		})
+	}
+	write(h.file.Warmup, proc.StartProfile, ".pprof")
+	write(h.file.Duration, proc.EndProfile, ".heap.pprof")
+	for n, f := range h.file.Faults {
+		write(f.At-traceLead, proc.Trace, fmt.Sprintf(".fault-%d.trace", n+1))
 	}
 	return nil
 }

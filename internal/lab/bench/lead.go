@@ -8,12 +8,12 @@ import (
 	"time"
 
 	"harborlane.example/spliced/internal/app/config"
+	"harborlane.example/spliced/internal/base/ln"
 	"harborlane.example/spliced/internal/lab/audit"
 	"harborlane.example/spliced/internal/lab/miner"
 	"harborlane.example/spliced/internal/lab/peers"
 	"harborlane.example/spliced/internal/lab/proc"
 	"harborlane.example/spliced/internal/lab/record"
-	"harborlane.example/spliced/internal/ln"
 )
 
 const idleBlockEvery = 30 * time.Second

@@ -11,11 +11,11 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"harborlane.example/spliced/internal/base/ln"
 	"harborlane.example/spliced/internal/lab/audit"
 	"harborlane.example/spliced/internal/lab/miner"
 	"harborlane.example/spliced/internal/lab/proc"
 	"harborlane.example/spliced/internal/lab/record"
-	"harborlane.example/spliced/internal/ln"
 )
 
 const (

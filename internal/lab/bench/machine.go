@@ -11,7 +11,7 @@ import (
 	"time"
 
 	"harborlane.example/spliced/internal/app/config"
-	"harborlane.example/spliced/internal/curve"
+	"harborlane.example/spliced/internal/crypto/curve"
 	"harborlane.example/spliced/internal/lab/audit"
 	"harborlane.example/spliced/internal/lab/hub"
 	"harborlane.example/spliced/internal/lab/proc"
@@ -124,11 +124,13 @@ func (m *machine) join(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
-	m.config = hub.Config{Seed: m.file.Seed, Dir: config.Dir(m.dataDir(m.name)), Self: m.number, Shards: m.HubShards, Workers: m.HubWorkers}
-	m.config.MayLag, m.config.MayStall = m.file.Has(workload.SlowLink), m.file.Has(workload.Blind)
+	m.config = hub.Config{Seed: m.file.Seed, Dir: config.Dir(m.dataDir(m.name)), Self: m.number, Shards: m.HubShards, Workers: m.HubWorkers, LinkKBs: m.HubLinkKBs}
+	m.config.MayLag, m.config.MayStall = m.file.Has(workload.SlowLink), m.file.Has(workload.ChainUnsynced)
 	m.config.Sell, m.config.Layout = len(m.file.Intakes) > 0, m.file.Hub
 	m.config.Founders = m.founders()
-	m.config.NamePeers(m.file, m.Scale)
+	if err := m.namePeers(ctx); err != nil {
+		return err
+	}
 	for _, h := range hubs {
 		m.config.MeshAddrs, m.config.PeerAddrs = append(m.config.MeshAddrs, h.Mesh), append(m.config.PeerAddrs, h.Door)
 	}
@@ -190,7 +192,7 @@ func (m *machine) condition(ctx context.Context, change func()) error {
 	var c hub.Conditions
 	m.alter(func() {
 		change()
-		c = hub.Conditions{Partitioned: m.suffers(workload.Partition), Hung: m.suffers(workload.HungDisk), Blind: m.suffers(workload.Blind), Shut: m.shut > 0}
+		c = hub.Conditions{Partitioned: m.suffers(workload.Partition), Hung: m.suffers(workload.HungDisk), Blind: m.suffers(workload.ChainUnsynced), Shut: m.shut > 0}
 		for _, f := range m.afflictions {
 			switch f.Kind {
 			case workload.SlowDisk:

@@ -11,9 +11,9 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"harborlane.example/spliced/internal/app/api"
+	"harborlane.example/spliced/internal/base/ln"
+	"harborlane.example/spliced/internal/contract/op"
 	"harborlane.example/spliced/internal/lab/hub"
-	"harborlane.example/spliced/internal/ln"
-	"harborlane.example/spliced/internal/op"
 	pb "harborlane.example/spliced/proto/spliced/v1"
 )
 

@@ -7,9 +7,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"harborlane.example/spliced/internal/contract/op"
 	"harborlane.example/spliced/internal/lab/audit"
 	"harborlane.example/spliced/internal/lab/record"
-	"harborlane.example/spliced/internal/op"
 )
 
 func TestNewUsersArePaidAndDoctoredOnesAreNot(t *testing.T) {

@@ -10,11 +10,11 @@ import (
 
 	"github.com/btcsuite/btcd/chainhash/v2"
 
+	"harborlane.example/spliced/internal/base/ln"
+	"harborlane.example/spliced/internal/contract/op"
 	"harborlane.example/spliced/internal/lab/hub"
 	"harborlane.example/spliced/internal/lab/peers"
 	"harborlane.example/spliced/internal/lab/workload"
-	"harborlane.example/spliced/internal/ln"
-	"harborlane.example/spliced/internal/op"
 )
 
 const (

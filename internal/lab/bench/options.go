@@ -32,6 +32,8 @@ const (
 type Shape struct {
 	Scale, Load                                  float64
 	HubMachines, HubCores, HubShards, HubWorkers int
+	// HubLinkKBs, if set, caps what each machine sends to the others, in kB a second.
+	HubLinkKBs int
 	// LonePeers each have a process to themselves. The others share PeerProcesses.
 	PeerHosts, PeerProcesses, LonePeers int
 	// TurnSize, if set, is how many peers at a time come to have their channels opened, and return to have them audited.
@@ -42,6 +44,8 @@ type Shape struct {
 	Outside bool
 	// FullOnions has the peers pay with the standard onion.
 	FullOnions bool
+	// AboveDust raises each payment of dust to the least amount that has an output.
+	AboveDust bool
 	// NoForeground has no peer say that it is in the foreground.
 	NoForeground bool
 	// OwnCores gives each hub machine on one host its own cores, even if no fault stops one.
@@ -57,7 +61,8 @@ type Options struct {
 	Index int
 	// Lead is the address at which the lead keeps the board.
 	Lead string
-	// Listen is where the others reach the lead's chain, or a hub machine, which also takes the next port.
+	// Listen is where the others reach the lead's chain, a hub machine, which also takes the next port, or the first
+	// of a peers host's routing peers, which take a port each.
 	// If it is empty, free ports on loopback are used.
 	Listen string
 	// Keep holds on to the record of every payment, which the audit otherwise reads and forgets.
@@ -70,8 +75,8 @@ type Options struct {
 	Profile bool
 	// Listings times the API's lists and the status page during the run.
 	Listings bool
-	// NextProgram is the splicelab that an upgraded hub machine runs. If it is empty, that is this one.
-	NextProgram string
+	// HubProgram is the splicelab that a hub machine runs, and NextProgram the one after an upgrade. Empty means this one.
+	HubProgram, NextProgram string
 	// Progress gets a line now and then.
 	Progress io.Writer
 }
@@ -133,8 +138,9 @@ func (o Options) spread(w *workload.Workload) (layout, error) {
 	}
 	if err := cmp.Or(inRange("hub-machines", cmp.Or(o.HubMachines, w.GrowsTo()), maxHosts), inRange("peer-hosts", o.PeerHosts, min(peers, maxHosts)),
 		inRange("hub-cores", o.HubCores, cmp.Or(mostCores, math.MaxInt16)), inRange("hub-shards", o.HubShards, 1024),
-		inRange("hub-workers", o.HubWorkers, 1024), inRange("lone-peers", o.LonePeers, min(peers, maxProcesses*l.PeerHosts)),
-		inRange("peer-processes", o.PeerProcesses, min(peers-o.LonePeers, maxProcesses*l.PeerHosts)), inRange("turn-size", o.TurnSize, peers), l.checkPlace()); err != nil {
+		inRange("hub-workers", o.HubWorkers, 1024), inRange("hub-link-kbs", o.HubLinkKBs, 2_000_000),
+		inRange("lone-peers", o.LonePeers, min(peers, maxProcesses*l.PeerHosts)),
+		inRange("peer-processes", o.PeerProcesses, min(peers-o.LonePeers, maxProcesses*l.PeerHosts)), inRange("turn-size", o.TurnSize, peers), l.checkPlace(w)); err != nil {
 		return l, err
 	}
 
@@ -173,8 +179,6 @@ func (o Options) spread(w *workload.Workload) (layout, error) {
 		return l, errors.New("hub-machines: a workload with a one-machine fault needs at least 3")
 	case ceilDiv(l.online, min(l.HubMachines, l.HubShards)) > maxConnections:
 		return l, fmt.Errorf("hub-machines: %d peers need at least %d, with a shard each, to stay within the limit on descriptors", l.online, ceilDiv(l.online, maxConnections))
-	case l.inTurns() && w.HasOutside():
-		return l, errors.New("routing_peers: a run whose peers come in turns can have none")
 	case o.PeerProcesses > 0 && ceilDiv(sharing, o.PeerProcesses/l.PeerHosts) > maxConnections:
 		return l, fmt.Errorf("peer-processes: %d peers need at least %d to stay within the limit on descriptors", l.online, l.PeerHosts*ceilDiv(sharing, maxConnections))
 	}
@@ -196,7 +200,9 @@ func (l *layout) makeRoom(w *workload.Workload) {
 	l.HubMachines = cmp.Or(l.HubMachines, max(3, needed))
 	left := min(l.HubMachines, l.HubShards)
 	for _, f := range w.Faults {
-		if f.For == workload.Forever {
+		if f.For == workload.Forever && f.Zone {
+			left -= w.Hub.PerZone
+		} else if f.For == workload.Forever {
 			left--
 		}
 	}
@@ -214,7 +220,7 @@ func (l *layout) cpusOf(machine int) []int {
 }
 
 // checkPlace checks the options that say which host this is.
-func (l *layout) checkPlace() error {
+func (l *layout) checkPlace(w *workload.Workload) error {
 	if l.Role == All {
 		if l.Index != 0 || l.Lead != "" || l.Listen != "" || l.PeerHosts > 1 || l.Outside {
 			return errors.New("role: must be given with --index, --lead, --listen, --peer-hosts or --outside")
@@ -231,7 +237,7 @@ func (l *layout) checkPlace() error {
 		return fmt.Errorf("lead: must be HOST:PORT, not %q", l.Lead)
 	case l.Listen != "" && nextPort(l.Listen) == "":
 		return fmt.Errorf("listen: must be HOST:PORT, not %q", l.Listen)
-	case l.Listen == "" && l.Role != Peers && !proc.IsLoopback(l.Lead):
+	case l.Listen == "" && (l.Role != Peers || w.HasOutside()) && !proc.IsLoopback(l.Lead):
 		return errors.New("listen: is needed, since other hosts cannot reach this one on loopback")
 	case l.Dir == "" && l.Role == Hub && l.Outside:
 		return errors.New("dir: is needed with --outside, so that the machine finds its disk when it is started again")

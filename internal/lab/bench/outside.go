@@ -2,6 +2,7 @@ package bench
 
 import (
 	"context"
+	"maps"
 	"slices"
 
 	"github.com/btcsuite/btcd/wire/v2"
@@ -38,6 +39,43 @@ func (l *lead) joinNetwork(ctx context.Context, scripts map[int][]byte) error {
 	for n, beyond := range s.Beyond {
 		l.run.Channels[n].Beyond = &beyond
 	}
+	return err
+}
+
+// postRoutingAddrs gives each of this host's routing peers an address: the ports from Listen on, or else free ones on loopback.
+func (c *crowd) postRoutingAddrs(ctx context.Context) (release func(), err error) {
+	var ports []*proc.Port
+	release = func() {
+		for _, port := range ports {
+			port.Close()
+		}
+	}
+	c.routingAddrs = map[int]string{}
+	next := c.Listen
+	for n, end := c.Plan.RoutingPeerNumbers(c.Scale); n < end; n++ {
+		switch {
+		case c.holders[n] == nil:
+		case c.Listen != "":
+			c.routingAddrs[n], next = next, nextPort(next)
+		default:
+			port, err := proc.ReservePort()
+			if err != nil {
+				return release, err
+			}
+			c.routingAddrs[n], ports = port.Addr, append(ports, port)
+		}
+	}
+	return release, routingAddrs.Post(ctx, c.board, c.index, c.routingAddrs)
+}
+
+// namePeers puts the routing peers in the hub's settings with their addresses, as the manual has an operator do.
+func (m *machine) namePeers(ctx context.Context) error {
+	parts, err := routingAddrs.Gather(ctx, m.board, m.PeerHosts)
+	addrs := map[int]string{}
+	for _, part := range parts {
+		maps.Copy(addrs, part)
+	}
+	m.config.NamePeers(m.file, m.Scale, addrs)
 	return err
 }
 

@@ -8,9 +8,9 @@ import (
 	"time"
 
 	"harborlane.example/spliced/internal/app/config"
+	"harborlane.example/spliced/internal/base/ln"
 	"harborlane.example/spliced/internal/lab/hub"
 	"harborlane.example/spliced/internal/lab/workload"
-	"harborlane.example/spliced/internal/ln"
 )
 
 // founders is how many machines the hub begins with. The others wait until it grows.

@@ -7,9 +7,9 @@ import (
 	"math/rand/v2"
 	"slices"
 
+	"harborlane.example/spliced/internal/contract/op"
 	"harborlane.example/spliced/internal/lab/record"
 	"harborlane.example/spliced/internal/lab/workload"
-	"harborlane.example/spliced/internal/op"
 )
 
 func (s *stock) add(o stock) {

@@ -15,16 +15,18 @@ import (
 	"harborlane.example/spliced/internal/lab/workload"
 )
 
-// sparse has phones that stay offline throughout, that are woken, and that come and go.
+// sparse has phones that stay offline throughout, that are woken, and that come and go. Its routing peer stays.
 const sparse = `
 seed = 7
 duration_s = 16
 warmup_s = 1
 phones = {count = 120, capacity_sat = 2_000_000, rtt_ms = 10, session_s = [2, 40], wake_s = 0.2}
 merchants = {count = 3, channels = 2, capacity_sat = 9_000_000}
+routing_peers = {count = 1, capacity_sat = 9_000_000}
 flow = [
   {from = "all", to = "merchants", rate = 8, amount_sat = [500, 20_000, 50_000]},
   {from = "all", to = "phones", rate = 2, amount_sat = 700},
+  {from = "outside", to = "merchants", rate = 1, amount_sat = 5000},
 ]
 splice = [{at_s = 1.5, requests = 4}]
 fault = [{at_s = 8, kind = "kill", for_s = 3}]
@@ -50,6 +52,7 @@ func TestPeersThatComeInTurnsAreAllAudited(t *testing.T) {
 	require.GreaterOrEqual(t, result.Reconnections, 2*len(b.Plan.Channels), "every channel was reestablished")
 	require.Less(t, result.Connections, len(b.Plan.Peers)/2)
 	require.Equal(t, 6, result.Closed)
+	require.Positive(t, result.Outside.Received)
 	require.Positive(t, result.Outages[0].Failover)
 	require.Positive(t, result.Growth.Balance)
 	require.Zero(t, result.Growth.InMemory)

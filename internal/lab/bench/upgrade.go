@@ -82,7 +82,8 @@ func (m *machine) stopCleanly(ctx context.Context) {
 }
 
 // program is the one that the machine is to run, or empty for the lab's own.
-func (m *machine) program() (path string) {
+func (m *machine) program() string {
+	path := m.HubProgram
 	m.locked(func() {
 		if m.upgraded {
 			path = m.NextProgram

@@ -56,8 +56,10 @@ type Network struct {
 	options Options
 	processes
 	// hub and phones are directories.
-	hub, phones []string
-	hubURI      string
+	hub, phones  []string
+	hubURI       string
+	keepers      keepers
+	vault, tower enrolment
 }
 
 // Start returns once each phone can pay, and writes the file env, which names the parts for a shell.
@@ -70,13 +72,31 @@ func Start(ctx context.Context, options Options) (_ *Network, err error) {
 	}
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
-	for _, step := range []func(context.Context) error{n.initialize, n.launchAll, n.fundAll, n.open, n.describe} {
+	for _, step := range []func(context.Context) error{n.startKeepers, n.initialize, n.launchAll, n.fundAll, n.open, n.describe} {
 		if err := step(ctx); err != nil {
 			n.Stop()
 			return nil, fmt.Errorf("%w; the logs are in %s", err, options.Dir)
 		}
 	}
 	return n, nil
+}
+
+// Stop ends the nodes and the services.
+func (n *Network) Stop() {
+	n.processes.Stop()
+	n.keepers.close()
+}
+
+func (n *Network) startKeepers(context.Context) error {
+	addrs, err := n.reserve(2)
+	if err != nil {
+		return err
+	}
+	n.vault, err = n.keepers.start(n.options.Dir, "vault", addrs[0])
+	if err == nil {
+		n.tower, err = n.keepers.start(n.options.Dir, "tower", addrs[1], "--chain-url=http://"+n.options.ChainAddr)
+	}
+	return err
 }
 
 func (n *Network) initialize(ctx context.Context) error {
@@ -98,6 +118,7 @@ func (n *Network) initialize(ctx context.Context) error {
 	if n.options.Light {
 		initPhone = []string{"init", "--electrum=" + n.options.Electrum, "--hub-electrum=" + n.options.HubElectrum}
 	}
+	initPhone = append(initPhone, "--tower="+n.tower.address, "--tower-token="+n.tower.token, "--vault="+n.vault.address, "--vault-token="+n.vault.token)
 	for i := 0; i < n.options.Phones && err == nil; i++ {
 		n.phones = append(n.phones, filepath.Join(n.options.Dir, fmt.Sprint("phone", i)))
 		_, err = n.run(ctx, n.phones[i], append(initPhone, "--api="+take(1))...)
@@ -193,6 +214,10 @@ func (n *Network) describe(ctx context.Context) error {
 	set("CHAIN", n.options.ChainAddr)
 	set("ELECTRUM", n.options.Electrum)
 	set("HUB_ELECTRUM", n.options.HubElectrum)
+	set("VAULT", n.vault.address)
+	set("VAULT_TOKEN", n.vault.token)
+	set("TOWER", n.tower.address)
+	set("TOWER_TOKEN", n.tower.token)
 	set("HUB", n.hub[0])
 	set("HUB_URI", n.hubURI)
 	for i, dir := range n.phones {

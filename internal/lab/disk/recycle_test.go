@@ -32,7 +32,8 @@ func (b bed) recycling() (log *wal.Log, confirm func(string), rotate func()) {
 		require.NoError(b, log.Flush())
 	}
 	return log, confirm, func() {
-		log.Shorten(1 << 20)
+		log.EndAt(0)
+		defer log.EndAt(1 << 20)
 		require.NoError(b, log.Flush())
 		require.NoError(b, log.DropBefore(log.Segment()))
 	}

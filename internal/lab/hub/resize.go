@@ -10,10 +10,10 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"harborlane.example/spliced/internal/app/node"
+	"harborlane.example/spliced/internal/base/ln"
+	"harborlane.example/spliced/internal/contract/op"
 	"harborlane.example/spliced/internal/lab/proc"
-	"harborlane.example/spliced/internal/ledger"
-	"harborlane.example/spliced/internal/ln"
-	"harborlane.example/spliced/internal/op"
+	"harborlane.example/spliced/internal/money/ledger"
 )
 
 // Resized is what an operator saw while waiting for the cluster to settle.

@@ -5,7 +5,7 @@ import (
 
 	"harborlane.example/spliced/internal/app/node"
 	"harborlane.example/spliced/internal/cluster/replica"
-	"harborlane.example/spliced/internal/curve"
+	"harborlane.example/spliced/internal/crypto/curve"
 	"harborlane.example/spliced/internal/lab/proc"
 )
 

@@ -4,7 +4,7 @@ import (
 	"encoding/hex"
 
 	"harborlane.example/spliced/internal/app/config"
-	"harborlane.example/spliced/internal/keys"
+	"harborlane.example/spliced/internal/bolt/keys"
 	"harborlane.example/spliced/internal/lab/miner"
 	"harborlane.example/spliced/internal/lab/proc"
 	"harborlane.example/spliced/internal/lab/record"
@@ -24,8 +24,10 @@ type Config struct {
 	MeshAddrs, PeerAddrs []string
 	// Workers is zero for the default.
 	Shards, Workers int
-	Chain           miner.Access
-	Layout          workload.Hub
+	// LinkKBs, unless it is zero, is the most that it can send to all the other machines, in kB a second.
+	LinkKBs int
+	Chain   miner.Access
+	Layout  workload.Hub
 	// MayLag and MayStall put in the way what those conditions need, which costs a run that has neither.
 	MayLag, MayStall bool
 	// Sell has it open channels for new users.
@@ -38,7 +40,7 @@ type Config struct {
 // StateDir stands for the state directory of the machine's host. It is on a disk of its own, which no rollback touches.
 func (c Config) StateDir() string { return string(c.Dir) + ".state" }
 
-// settings are those of `spliced init --hub`, but for where things are. docs/lab.md lists the overrides.
+// settings are those of `spliced init --hub`, but for where things are. docs/internals/lab.md lists the overrides.
 func (c Config) settings() *config.Config {
 	s := config.Default(config.Hub)
 	c.Chain.Configure(s)
@@ -63,7 +65,7 @@ func (c Config) create() error {
 		s.Cluster.Founders, s.Cluster.Machines = c.Founders, s.Cluster.Machines[:max(c.Founders, c.Self+1)]
 	}
 	if c.Self >= c.Founders {
-		return c.Dir.Join(s, c.secrets())
+		return c.Dir.Join(s, c.secrets(), nil)
 	}
 	return c.Dir.Create(s, c.secrets())
 }
@@ -74,9 +76,11 @@ func (c Config) secrets() config.Secrets {
 }
 
 // NamePeers names a workload's routing peers, and its merchants if it gives them a risk_sat.
-func (c *Config) NamePeers(w *workload.Workload, scale float64) {
+func (c *Config) NamePeers(w *workload.Workload, scale float64, routingAddrs map[int]string) {
 	for n, end := w.RoutingPeerNumbers(scale); n < end; n++ {
-		c.Named = append(c.Named, config.NamedPeer{ID: record.NodeID(w.Seed, "peer", n).String(), RiskSat: w.RoutingPeers.RiskSat, Routing: true})
+		c.Named = append(c.Named, config.NamedPeer{
+			ID: record.NodeID(w.Seed, "peer", n).String(), Addresses: []string{routingAddrs[n]}, RiskSat: w.RoutingPeers.RiskSat, Routing: true,
+		})
 	}
 	for n, end := w.MerchantNumbers(scale); n < end && w.Merchants.RiskSat > 0; n++ {
 		c.Named = append(c.Named, config.NamedPeer{ID: record.NodeID(w.Seed, "peer", n).String(), RiskSat: w.Merchants.RiskSat})

@@ -8,7 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"harborlane.example/spliced/internal/app/cli/clitest"
-	"harborlane.example/spliced/internal/lnwire"
+	"harborlane.example/spliced/internal/bolt/lnwire"
 	pb "harborlane.example/spliced/proto/spliced/v1"
 )
 
@@ -86,7 +86,7 @@ func TestCLNBumpOutlastsItsPause(t *testing.T) {
 
 // It aborts a next_funding that it will not finish, and then resumes no payment on that connection.
 func TestCLNDisownsItsBump(t *testing.T) {
-	start := coreLightning(t)
+	start := coreLightning(t, "--dev-max-fee-multiplier=20") // the third candidate pays 14 times the market's rate
 	t.Parallel()
 	for _, lost := range []step{{byHub, lnwire.TypeCommitmentSigned}, {byPeer, lnwire.TypeRevokeAndAck}} {
 		t.Run(lost.String(), func(t *testing.T) {

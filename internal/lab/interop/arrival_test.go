@@ -45,3 +45,24 @@ func splicedInOnArrival(t *testing.T, start implementation) {
 		return a.Htlcs+b.Htlcs == 0 && a.RemoteMsat+b.RemoteMsat == 20*unit
 	})
 }
+
+func TestCLNFallsBackOnAnInvoicesOrder(t *testing.T) { fallsBackOnOrder(t, coreLightning(t)) }
+func TestLNDFallsBackOnAnInvoicesOrder(t *testing.T) { fallsBackOnOrder(t, lightningDaemon(t)) }
+
+// fallsBackOnOrder has the peer pay two invoices, of which the phone's channel has room for either but not for both.
+func fallsBackOnOrder(t *testing.T, start implementation) {
+	s := newScene(t, start, "--sell-liquidity")
+	s.open(byHub, 2_000_000, 900_000)
+	s.hub.Text("pay", invoiceOf(s.phone, 170*unit).Text)
+	var invoices []*pb.Invoice
+	for range 2 {
+		inv := clitest.Answer[pb.CreateInvoiceResponse](s.phone, "invoice", "create", sat(200_000), "--buy-channel", sat(2000), "--trust-unconfirmed").Invoice
+		require.EqualValues(t, 2_000_000, inv.FallbackFeeMsat)
+		invoices = append(invoices, inv)
+	}
+	for i, received := range []int64{200_000_000, 198_000_000} {
+		require.NoError(t, s.them.pay(invoices[i].Text))
+		s.Until("the invoice has its payment", func() bool { return s.invoiceAt(s.phone, invoices[i].PaymentHash).ReceivedMsat != 0 })
+		require.Equal(t, received, s.invoiceAt(s.phone, invoices[i].PaymentHash).ReceivedMsat)
+	}
+}

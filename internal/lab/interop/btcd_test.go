@@ -16,10 +16,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"harborlane.example/spliced/internal/app/cli/clitest"
-	"harborlane.example/spliced/internal/bolt3"
+	"harborlane.example/spliced/internal/base/ln"
+	"harborlane.example/spliced/internal/bolt/bolt3"
 	"harborlane.example/spliced/internal/chain"
 	"harborlane.example/spliced/internal/chain/chaintest"
-	"harborlane.example/spliced/internal/ln"
 	pb "harborlane.example/spliced/proto/spliced/v1"
 )
 
@@ -56,7 +56,8 @@ func (b btcdMiner) Fund(outputs ...*wire.TxOut) error {
 
 func vsize(tx *wire.MsgTx) int64 { return int64(3*tx.SerializeSizeStripped()+tx.SerializeSize()+3) / 4 }
 
-func onBtcd(t *testing.T, fees string, phones int) *btcd {
+// bareBtcd has no nodes yet.
+func bareBtcd(t *testing.T, fees string) *btcd {
 	t.Parallel()
 	server, b := chaintest.StartBtcd(t), &btcd{}
 	server.Fees = fees
@@ -64,7 +65,11 @@ func onBtcd(t *testing.T, fees string, phones int) *btcd {
 	b.Mine(101)
 	coinbase := b.block(1).Transactions[0]
 	b.faucet, b.left = chaintest.Out(coinbase, 0), coinbase.TxOut[0].Value
+	return b
+}
 
+func onBtcd(t *testing.T, fees string, phones int) *btcd {
+	b := bareBtcd(t, fees)
 	b.hub = b.InitNode("hub", 1, "--hub", "--listen", clitest.FreeAddrs(1), "--shards", fmt.Sprint(shards), "--settle-every", "never")[0]
 	for i := range phones {
 		b.phones = append(b.phones, b.InitNode(fmt.Sprint("phone", i), 1)[0])

@@ -18,9 +18,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"harborlane.example/spliced/internal/app/cli/clitest"
+	"harborlane.example/spliced/internal/bolt/invoice"
 	"harborlane.example/spliced/internal/chain"
-	"harborlane.example/spliced/internal/curve"
-	"harborlane.example/spliced/internal/invoice"
+	"harborlane.example/spliced/internal/crypto/curve"
 	pb "harborlane.example/spliced/proto/spliced/v1"
 )
 
@@ -190,6 +190,10 @@ func (c *cln) pay(text string) error {
 		return errors.New("xpay reports success with another payment's preimage")
 	}
 	return err
+}
+
+func (c *cln) payAmount(text string, msat int64) error {
+	return c.try(new(object), "xpay", object{"invstring": text, "amount_msat": msat, "retry_for": 20})
 }
 
 func (c *cln) keysend(to string, msat int64) error {

@@ -11,7 +11,7 @@ import (
 	"harborlane.example/spliced/internal/app/api"
 	"harborlane.example/spliced/internal/app/cli/clitest"
 	"harborlane.example/spliced/internal/app/config"
-	"harborlane.example/spliced/internal/noise"
+	"harborlane.example/spliced/internal/bolt/noise"
 	pb "harborlane.example/spliced/proto/spliced/v1"
 )
 

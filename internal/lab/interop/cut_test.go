@@ -6,7 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"harborlane.example/spliced/internal/lnwire"
+	"harborlane.example/spliced/internal/bolt/lnwire"
 )
 
 func TestCLNOpeningIsCut(t *testing.T) { openingIsCut(t, coreLightning(t)) }

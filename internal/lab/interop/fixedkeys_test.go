@@ -12,17 +12,18 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"harborlane.example/spliced/internal/app/cli/clitest"
-	"harborlane.example/spliced/internal/bolt3"
+	"harborlane.example/spliced/internal/base/ln"
+	"harborlane.example/spliced/internal/bolt/bolt3"
 	"harborlane.example/spliced/internal/chain/chaintest"
-	"harborlane.example/spliced/internal/curve"
-	"harborlane.example/spliced/internal/curve/curvetest"
-	"harborlane.example/spliced/internal/ln"
+	"harborlane.example/spliced/internal/crypto/curve"
+	"harborlane.example/spliced/internal/crypto/curve/curvetest"
 	pb "harborlane.example/spliced/proto/spliced/v1"
 )
 
 func inEachScheme(t *testing.T, name string, test func(*testing.T, bolt3.Scheme)) {
 	t.Run(name+" with derived keys", func(t *testing.T) { test(t, bolt3.DerivedKeys) })
 	t.Run(name+" with fixed keys", func(t *testing.T) { test(t, bolt3.FixedKeys) })
+	t.Run(name+" with tower keys", func(t *testing.T) { test(t, bolt3.TowerKeys) })
 }
 
 // spend takes an output with one signature. rest is what follows that in the witness.
@@ -99,8 +100,8 @@ func (b *btcd) spliceIn(id string, candidates int) (funding string) {
 }
 
 // requireFixedSpends requires the blocks since a height to hold a commitment on a funding, and spends of those
-// kinds, all with fixed keys.
-func (b *btcd) requireFixedSpends(height int32, funding string, kinds ...string) {
+// kinds, all in that scheme.
+func (b *btcd) requireFixedSpends(height int32, funding string, scheme bolt3.Scheme, kinds ...string) {
 	b.Helper()
 	mined := b.minedSince(height)
 	require.True(b, slices.ContainsFunc(mined, func(tx *wire.MsgTx) bool {
@@ -111,9 +112,9 @@ func (b *btcd) requireFixedSpends(height int32, funding string, kinds ...string)
 	for _, tx := range mined {
 		script := bolt3.WitnessScript(tx.TxIn[0].Witness)
 		if shown, isHTLC := bolt3.ReadHTLCScript(script); isHTLC {
-			require.Equal(b, bolt3.FixedKeys, shown.Scheme)
+			require.Equal(b, scheme, shown.Scheme)
 		} else if len(script) > 1 && script[0] == txscript.OP_IF {
-			require.EqualValues(b, txscript.OP_HASH160, script[1])
+			require.Equal(b, map[bolt3.Scheme]byte{bolt3.FixedKeys: txscript.OP_HASH160, bolt3.TowerKeys: txscript.OP_RIPEMD160}[scheme], script[1])
 		}
 	}
 }
@@ -153,7 +154,7 @@ func TestBtcdForceCloseOnEachCandidateAcrossARestart(t *testing.T) {
 				return slices.Contains(kinds, "HTLC-success") && slices.Contains(kinds, "HTLC by preimage") && slices.Contains(kinds, "bonded claim")
 			})
 			b.awaitClosed(id, phone, b.hub)
-			b.requireFixedSpends(height, funding, "to_local", "to_remote", "HTLC-success", "HTLC-timeout", "HTLC by preimage", "HTLC by expiry", "bonded claim")
+			b.requireFixedSpends(height, funding, bolt3.TowerKeys, "to_local", "to_remote", "HTLC-success", "HTLC-timeout", "HTLC by preimage", "HTLC by expiry", "bonded claim")
 		})
 	}
 }
@@ -203,7 +204,7 @@ func TestBtcdPenaltyOnEachCandidateByARestoredHub(t *testing.T) {
 			b.Mine(1)
 			restoreHub()
 			b.awaitClosed(id, b.hub)
-			b.requireFixedSpends(height, funding, "penalty of to_local", "penalty of an HTLC", "to_remote")
+			b.requireFixedSpends(height, funding, bolt3.FixedKeys, "penalty of to_local", "penalty of an HTLC", "to_remote")
 			require.Len(t, slices.DeleteFunc(b.minedSince(height), func(tx *wire.MsgTx) bool { return spendKind(tx.TxIn[0].Witness) != "penalty of an HTLC" }), 3)
 		})
 	}
@@ -227,5 +228,5 @@ func TestBtcdPhoneRestoredFromItsSeedSweepsItsOwnClose(t *testing.T) {
 	b.connect(found)
 	b.Until("the channel is found", func() bool { return len(channelsOf(found)) > 0 })
 	b.awaitClosed(channelsOf(found)[0].Alias, found)
-	b.requireFixedSpends(height, funding, "to_local")
+	b.requireFixedSpends(height, funding, bolt3.FixedKeys, "to_local")
 }

@@ -8,8 +8,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"harborlane.example/spliced/internal/app/cli/clitest"
+	"harborlane.example/spliced/internal/bolt/lnwire"
 	"harborlane.example/spliced/internal/lab/simchain"
-	"harborlane.example/spliced/internal/lnwire"
 	pb "harborlane.example/spliced/proto/spliced/v1"
 )
 

@@ -11,7 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"harborlane.example/spliced/internal/app/cli/clitest"
-	"harborlane.example/spliced/internal/curve"
+	"harborlane.example/spliced/internal/crypto/curve"
 	pb "harborlane.example/spliced/proto/spliced/v1"
 )
 
@@ -30,6 +30,8 @@ type foreign interface {
 	// invoice has a route hint through the hub, which charges policy. It may fail while the link is down.
 	invoice(msat int64, hub string, policy *pb.Policy) (string, error)
 	pay(invoice string) error
+	// payAmount pays an invoice that names no amount.
+	payAmount(invoice string, msat int64) error
 	keysend(to string, msat int64) error
 	// sendPart sends one HTLC of a multi-part payment, and waits for its end.
 	sendPart(p part) error

@@ -9,7 +9,7 @@ import (
 	"harborlane.example/spliced/internal/app/api"
 	"harborlane.example/spliced/internal/app/cli/clitest"
 	"harborlane.example/spliced/internal/app/config"
-	"harborlane.example/spliced/internal/ln"
+	"harborlane.example/spliced/internal/base/ln"
 	pb "harborlane.example/spliced/proto/spliced/v1"
 )
 

@@ -21,9 +21,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"harborlane.example/spliced/internal/app/cli/clitest"
-	"harborlane.example/spliced/internal/bolt3"
-	"harborlane.example/spliced/internal/curve"
-	"harborlane.example/spliced/internal/ln"
+	"harborlane.example/spliced/internal/base/ln"
+	"harborlane.example/spliced/internal/bolt/bolt3"
+	"harborlane.example/spliced/internal/crypto/curve"
 	pb "harborlane.example/spliced/proto/spliced/v1"
 )
 
@@ -232,6 +232,10 @@ func (l *lnd) send(params object) error {
 }
 
 func (l *lnd) pay(invoice string) error { return l.send(object{"payment_request": invoice}) }
+
+func (l *lnd) payAmount(invoice string, msat int64) error {
+	return l.send(object{"payment_request": invoice, "amt_msat": msat})
+}
 
 func (l *lnd) keysend(to string, msat int64) error {
 	preimage := sha256.Sum256([]byte(rand.Text()))

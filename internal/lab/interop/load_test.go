@@ -32,7 +32,8 @@ var loadAmounts = []int64{30_000, 100_000, 8_000_000, 10_000_000, 15_000_000}
 type tally struct {
 	mu        sync.Mutex
 	latencies []time.Duration
-	retries   int
+	// refusals counts the retries by their error code.
+	refusals map[string]int
 }
 
 // play warms up for each of the loads, measures it, and checks the books.
@@ -61,17 +62,17 @@ func (m *market) play(name string, payers, payees []*trader) {
 
 		paid := int64(len(t.latencies))
 		m.Logf("%s %s: %.0f a second, p50 %v, p99 %v; for each, phones %d us, hub %d us, %d bytes to disk, %d written; "+
-			"%d retries; hub memory %d MB; load average %.0f",
+			"retries %v; hub memory %d MB; load average %.0f",
 			name, load, float64(paid)/took.Seconds(), t.percentile(0.5), t.percentile(0.99),
 			(phones.CPU-phonesBefore.CPU).Microseconds()/paid, (hub.CPU-hubBefore.CPU).Microseconds()/paid,
-			(hub.DiskBytes-hubBefore.DiskBytes)/paid, (hub.Written-hubBefore.Written)/paid, t.retries, hub.RSS>>20, m.loadAverage())
+			(hub.DiskBytes-hubBefore.DiskBytes)/paid, (hub.Written-hubBefore.Written)/paid, t.refusals, hub.RSS>>20, m.loadAverage())
 	}
 }
 
 // load has each client make one payment after another for span. It lets the last ones finish, so
 // that a hub which works in bursts is charged for whole payments only.
 func (m *market) load(span time.Duration, clients int, pace *rate.Limiter, payers, payees []*trader) *tally {
-	t, end := &tally{}, time.Now().Add(span)
+	t, end := &tally{refusals: map[string]int{}}, time.Now().Add(span)
 	group, ctx := errgroup.WithContext(m.Context())
 	for client := range clients {
 		group.Go(func() error {
@@ -167,7 +168,7 @@ func insist[R, A any](ctx context.Context, t *tally, call func(context.Context, 
 			return answer, err
 		}
 		t.mu.Lock()
-		t.retries++
+		t.refusals[api.Detail(err).GetCode()]++
 		t.mu.Unlock()
 		time.Sleep(100 * time.Millisecond)
 	}

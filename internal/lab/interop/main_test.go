@@ -30,16 +30,20 @@ func TestMain(m *testing.M) {
 }
 
 // bitcoinCLI makes one call as Core Lightning asks for it: options and the method as arguments, then
-// the parameters on standard input. The exit status is the error's code.
+// the parameters, as further arguments or on standard input. The exit status is the error's code.
 func bitcoinCLI(args []string) int {
 	options := map[string]string{}
+	var words []string
 	for _, arg := range args {
-		name, value, _ := strings.Cut(arg, "=")
-		options[name] = value
+		if name, value, _ := strings.Cut(arg, "="); strings.HasPrefix(name, "-") {
+			options[name] = value
+		} else {
+			words = append(words, arg)
+		}
 	}
 	input, _ := io.ReadAll(os.Stdin)
 	var params []any
-	for line := range strings.FieldsSeq(string(input)) {
+	for _, line := range append(words[1:], strings.Fields(string(input))...) {
 		if len(line) < 20 && json.Valid([]byte(line)) { // a hash can look like a long number
 			params = append(params, json.RawMessage(line))
 		} else {
@@ -49,7 +53,7 @@ func bitcoinCLI(args []string) int {
 	var result json.RawMessage
 	rpc := chain.NewRPC("http://"+options["-rpcconnect"]+":"+options["-rpcport"], options["-rpcuser"], clitest.Password)
 	var refusal *chain.RPCError
-	switch err := rpc.Call(context.Background(), &result, args[len(args)-1], params...); {
+	switch err := rpc.Call(context.Background(), &result, words[0], params...); {
 	case errors.As(err, &refusal):
 		fmt.Printf("error code: %d\nerror message:\n%s\n", refusal.Code, refusal.Message)
 		return -refusal.Code

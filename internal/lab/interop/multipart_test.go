@@ -5,7 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"harborlane.example/spliced/internal/invoice"
+	"harborlane.example/spliced/internal/bolt/invoice"
 	pb "harborlane.example/spliced/proto/spliced/v1"
 )
 

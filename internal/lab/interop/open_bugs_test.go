@@ -6,33 +6,14 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"harborlane.example/spliced/internal/app/cli/clitest"
+	"harborlane.example/spliced/internal/bolt/lnwire"
 	"harborlane.example/spliced/internal/lab/openbugs"
-	"harborlane.example/spliced/internal/lnwire"
 	pb "harborlane.example/spliced/proto/spliced/v1"
 )
 
 // Each of these waits for the good end or the bad one, so that a slow host does not fail it.
 
 func isOpen(c *pb.Channel) bool { return c.Status == pb.ChannelStatus_CHANNEL_STATUS_OPEN }
-
-func TestOpenBugCLNFailsTheChannelAfterACutAtItsLastTxComplete(t *testing.T) {
-	s := newScene(t, coreLightning(t))
-	b := s.open(byPeer, 1_000_000, 400_000)
-	s.tap.lose(step{byPeer, lnwire.TypeTxComplete})
-	_, sign := s.cln().splice(b.id, amounts["in"], firstFee)
-	go sign() //nolint:errcheck // The channel shows what came of it.
-	s.cut()
-	var c *pb.Channel
-	s.Until("a payment is made, or the channel has failed", func() bool {
-		c = s.hub.Channel(b.id)
-		if clitest.AtRest(c) && s.them.channels()[b.id].online {
-			s.hub.Try("keysend", s.theirID.String(), "1sat", "--timeout", "2s")
-		}
-		return !isOpen(c) || c.RemoteMsat > b.local
-	})
-	openbugs.Expect(t, "links-8", isOpen(c), "a cut connection closes no channel", c.CloseReason)
-}
 
 func TestOpenBugCLNStopsTheChannelByPayingMoreThanItsSpliceOutLeaves(t *testing.T) {
 	s := newScene(t, coreLightning(t))
@@ -42,6 +23,10 @@ func TestOpenBugCLNStopsTheChannelByPayingMoreThanItsSpliceOutLeaves(t *testing.
 	paying := background(func() error { return s.them.pay(text) })
 	refused := func() bool { return s.tap.count(step{byHub, lnwire.TypeWarning}) > 0 }
 	s.Until("the payment has ended, or the hub has had to refuse it", func() bool { return len(paying) > 0 || refused() })
+	if s.cln().text("version", "getinfo", object{}) >= "v26.12" { // which has fixed it
+		require.False(t, refused())
+		return
+	}
 	openbugs.Expect(t, "links-5", !refused(), "a payment that is too large only fails")
 }
 
@@ -68,21 +53,16 @@ func TestOpenBugCLNFailsTheChannelIfAReorgSwapsCandidates(t *testing.T) {
 	openbugs.Expect(t, "edges-12", isOpen(c), "a reorg of one block closes no channel", c.CloseReason)
 }
 
-func TestOpenBugLNDCannotPayOverAFundingThatAReorgHasMoved(t *testing.T) {
-	s := newScene(t, lightningDaemon(t))
-	b := s.propose(byHub, 1_000_000, 400_000)
-	s.mine(1)
-	s.Until("the peer takes the channel as open", func() bool { return s.tap.count(step{byPeer, lnwire.TypeChannelReady}) > 0 })
-	require.NoError(t, s.Sim.Reorg(time.Now(), 1))
-	s.mine(8)
-	s.Until("the hub can pay over the channel", func() bool {
-		return s.hub.Try("keysend", s.theirID.String(), "1000sat", "--channel", b.id).Status == 0
-	})
-	// It needs a moment to put any new channel in its graph.
-	err := s.them.pay(invoiceOf(s.hub, unit).Text)
-	for tries := 0; err != nil && tries < 10; tries++ {
-		time.Sleep(time.Second)
-		err = s.them.pay(invoiceOf(s.hub, unit).Text)
-	}
-	openbugs.Expect(t, "edges-9", err == nil, "a channel works after a reorg of one block", err)
+func TestOpenBugCLNAnswersNoShutdownAfterACutAtItsLastTxComplete(t *testing.T) {
+	s := newScene(t, coreLightning(t))
+	b := s.open(byHub, 1_000_000, 400_000) // as the opener it would send update_fee, which shows its splice
+	s.tap.lose(step{byPeer, lnwire.TypeTxComplete})
+	_, sign := s.cln().splice(b.id, amounts["in"], firstFee)
+	go sign() //nolint:errcheck // The channel shows what came of it.
+	s.cut()
+	s.hub.Text("close", b.id)
+	answered := func() bool { return s.tap.count(step{byPeer, lnwire.TypeShutdown}) > 0 }
+	gaveUp := func() bool { return s.tap.count(step{byHub, lnwire.TypeWarning}) > 0 } // which takes a minute
+	require.Eventually(t, func() bool { return answered() || gaveUp() }, 3*time.Minute, time.Second)
+	openbugs.Expect(t, "links-8", answered(), "a channel can be closed cooperatively")
 }

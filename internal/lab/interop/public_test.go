@@ -8,7 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"harborlane.example/spliced/internal/app/cli/clitest"
-	"harborlane.example/spliced/internal/lnwire"
+	"harborlane.example/spliced/internal/bolt/lnwire"
 	pb "harborlane.example/spliced/proto/spliced/v1"
 )
 

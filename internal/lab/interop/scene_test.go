@@ -10,9 +10,9 @@ import (
 
 	"harborlane.example/spliced/internal/app/cli/clitest"
 	"harborlane.example/spliced/internal/app/config"
-	"harborlane.example/spliced/internal/groups/slot"
-	"harborlane.example/spliced/internal/ln"
-	"harborlane.example/spliced/internal/noise"
+	"harborlane.example/spliced/internal/base/ln"
+	"harborlane.example/spliced/internal/bolt/noise"
+	"harborlane.example/spliced/internal/contract/slot"
 	pb "harborlane.example/spliced/proto/spliced/v1"
 )
 

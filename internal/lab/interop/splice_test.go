@@ -3,14 +3,13 @@ package interop
 import (
 	"fmt"
 	"slices"
-	"strings"
 	"testing"
 
 	"github.com/btcsuite/btcd/wire/v2"
 	"github.com/stretchr/testify/require"
 
 	"harborlane.example/spliced/internal/app/cli/clitest"
-	"harborlane.example/spliced/internal/lnwire"
+	"harborlane.example/spliced/internal/bolt/lnwire"
 	pb "harborlane.example/spliced/proto/spliced/v1"
 )
 
@@ -225,13 +224,13 @@ func TestCLNOurSpliceIsCut(t *testing.T) {
 	}
 }
 
-// Core Lightning does not try again, so its splice is dropped if the cut comes before the signatures.
+// Core Lightning does not try again, so its splice is dropped if the cut comes before its last tx_complete.
 // It mishandles a splice-in that is cut before it has signed its coins, which must cost the hub nothing.
 func TestCLNTheirSpliceIsCut(t *testing.T) {
 	start := coreLightning(t)
 	t.Parallel()
 	steps := spliceSteps(byPeer)
-	signing := slices.Index(steps, step{byPeer, lnwire.TypeCommitmentSigned})
+	signing := slices.Index(steps, step{byPeer, lnwire.TypeTxComplete})
 	for i, lost := range steps {
 		for way, amount := range amounts {
 			t.Run(fmt.Sprint(way, ", ", lost), func(t *testing.T) {
@@ -248,14 +247,18 @@ func TestCLNTheirSpliceIsCut(t *testing.T) {
 				switch {
 				case way == "in" && lost == step{byHub, lnwire.TypeTxSignatures}:
 					s.neverSigned(b)
+				case way == "in" && lost.kind == lnwire.TypeTxComplete:
+					s.payOverCandidates(b, 1)
+					// Its own command never returns, and it takes no other. The hub's replacement ends the splice.
+					s.hub.Text("splice", "bump", b.id, "--sat-per-vbyte", "40", "--fee-limit", "20000sat")
+					s.payOverCandidates(b, 2)
+					s.locksAny(b)
 				case way == "in" && lost.kind == lnwire.TypeCommitmentSigned:
 					s.payOverCandidates(b, 1)
 					txid, change := s.peerSplices(b, amount, secondFee)
 					s.lock(b, txid)
 					b.splice(change)
 					s.payOverCandidates(b, 0)
-				case way == "in" && lost.kind == lnwire.TypeTxComplete:
-					s.neverForgotten(b)
 				case i < signing:
 					s.payOverCandidates(b, 0)
 				default:
@@ -280,24 +283,6 @@ func (s *scene) neverSigned(b *book) {
 	before := walletOf(s.hub)
 	s.forceClose(b, byHub)
 	s.recovers(b, before)
-}
-
-// neverForgotten follows a splice that the peer disowns on reconnecting, and yet keeps. It then fails
-// the channel at the first commitment that leaves the splice out.
-func (s *scene) neverForgotten(b *book) {
-	before := walletOf(s.hub)
-	var paying []func() clitest.Result
-	s.Until("the peer has failed the channel", func() bool {
-		c := s.hub.Channel(b.id)
-		if clitest.AtRest(c) && s.them.channels()[b.id].online {
-			paying = append(paying, s.hub.Background("keysend", s.theirID.String(), "1sat", "--timeout", "5m"))
-		}
-		return strings.Contains(c.CloseReason, "Must send a commitment batch")
-	})
-	s.recovers(b, before)
-	for _, wait := range paying {
-		require.NotZero(s, wait().Status)
-	}
 }
 
 func TestCLNLeaderDiesMidSplice(t *testing.T) {

@@ -10,8 +10,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"harborlane.example/spliced/internal/lnwire"
-	"harborlane.example/spliced/internal/noise"
+	"harborlane.example/spliced/internal/bolt/lnwire"
+	"harborlane.example/spliced/internal/bolt/noise"
 )
 
 // sender is one end of the tapped link.

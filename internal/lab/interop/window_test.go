@@ -13,13 +13,14 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"harborlane.example/spliced/internal/app/cli/clitest"
-	"harborlane.example/spliced/internal/bolt3"
+	"harborlane.example/spliced/internal/base/ln"
+	"harborlane.example/spliced/internal/bolt/bolt3"
 	"harborlane.example/spliced/internal/chain"
 	"harborlane.example/spliced/internal/chain/chaintest"
-	"harborlane.example/spliced/internal/curve"
-	"harborlane.example/spliced/internal/curve/curvetest"
-	"harborlane.example/spliced/internal/ln"
-	"harborlane.example/spliced/internal/risk"
+	"harborlane.example/spliced/internal/crypto/curve"
+	"harborlane.example/spliced/internal/crypto/curve/curvetest"
+	"harborlane.example/spliced/internal/money/risk"
+	pb "harborlane.example/spliced/proto/spliced/v1"
 )
 
 // bare is a commitment that a test signs for both ends, so that it can offer btcd spends which no node would make.
@@ -192,7 +193,7 @@ func TestBtcdMinesClaimsAndPenaltiesOfBothKindsOfHTLCAtOnce(t *testing.T) {
 	})
 }
 
-// The phone gets a plain HTLC each way with the last release, and a windowed one each way once it is upgraded.
+// The phone gets a plain HTLC each way while both ends run 0.3.0, and a windowed one once they are upgraded.
 func TestBtcdPenaltyOfACommitmentWithBothKindsOfHTLC(t *testing.T) {
 	releases := os.Getenv("SPLICED_RELEASES")
 	if releases == "" {
@@ -200,19 +201,27 @@ func TestBtcdPenaltyOfACommitmentWithBothKindsOfHTLC(t *testing.T) {
 	}
 	b := onBtcd(t, "estimatefee", 0)
 	b.Release = filepath.Join(releases, "3576d47a", "spliced")
+	b.hub = b.InitNode("old hub", 1, "--hub", "--listen", clitest.FreeAddrs(1), "--settle-every", "never")[0]
+	clitest.Start(b.hub)
+	b.hub.Fund(5e7, 5e6, 5e6, 5e6, 5e6, 5e6)
+	b.confirm()
 	phone := b.InitNode("phone", 1)[0]
 	b.phones = append(b.phones, phone)
 	clitest.Start(phone)
 	b.connect(phone)
-	b.open(1)
+	b.Broadcast(clitest.Answer[pb.OpenChannelsResponse](b.hub, "open", "--push", sat(capacity/2), phone.ID, sat(capacity)).Txid)
+	b.confirm()
+	b.rest()
 	asksFor := func(delta uint32) {
 		b.Until("the hub has named its delta", func() bool { return channelsOf(phone)[0].GetHint().GetPolicy().GetExpiryDeltaBlocks() == delta })
 	}
-	asksFor(risk.DefaultExpiryDelta)
+	asksFor(80) // the default of 0.3.0
 	plainIn, plainOut := b.hold(b.hub, phone, 50_000), b.hold(phone, b.hub, 60_000)
-	phone.Kill()
-	phone.Program = ""
-	clitest.Start(phone)
+	for _, m := range []*clitest.Machine{phone, b.hub} {
+		m.Kill()
+		m.Program = ""
+	}
+	clitest.Start(phone, b.hub)
 	asksFor(risk.DefaultExpiryDelta + bolt3.ClaimWindow)
 	windowedIn := b.hold(b.hub, phone, 70_000)
 

@@ -17,12 +17,12 @@ import (
 	"github.com/btcsuite/btcd/wire/v2"
 
 	"harborlane.example/spliced/internal/app/config"
+	"harborlane.example/spliced/internal/base/ln"
 	"harborlane.example/spliced/internal/chain"
 	"harborlane.example/spliced/internal/lab/proc"
 	"harborlane.example/spliced/internal/lab/record"
 	"harborlane.example/spliced/internal/lab/simchain"
 	"harborlane.example/spliced/internal/lab/workload"
-	"harborlane.example/spliced/internal/ln"
 )
 
 // Role names the process.

@@ -1,5 +1,5 @@
 // Package nextrelease builds the programs of releases that do not exist yet, to test rolling upgrades against. It changes
-// the source through the compiler's -overlay, as docs/storage.md tells a contributor to: some types get a new encoding that
+// the source through the compiler's -overlay, as docs/internals/storage.md tells a contributor to: some types get a new encoding that
 // this release cannot read, and package migrate gets their conversions. The product has none of this.
 package nextrelease
 
@@ -12,7 +12,7 @@ import (
 	"path/filepath"
 	"strings"
 
-	"harborlane.example/spliced/internal/format"
+	"harborlane.example/spliced/internal/base/format"
 )
 
 // Release is a future release.
@@ -41,19 +41,19 @@ func renumbered(pkg, typeName string) edit {
 func (r Release) edits() []edit {
 	oldest := map[Release]format.Number{Next: format.Newest, Later: format.Newest + 1}[r]
 	return []edit{
-		{"format", "Oldest Number =", fmt.Sprint(format.Oldest), fmt.Sprint(oldest)},
-		{"format", "Newest Number =", fmt.Sprint(format.Newest), fmt.Sprint(format.Newest + 1)},
+		{"base/format", "Oldest Number =", fmt.Sprint(format.Oldest), fmt.Sprint(oldest)},
+		{"base/format", "Newest Number =", fmt.Sprint(format.Newest), fmt.Sprint(format.Newest + 1)},
 		{"app/release", "const Number =", "\"\n", "-" + string(r) + "\"\n"},
-		{"migrate", "var laterFormats =", "}", ", nextFormat}"},
-		tagged("channel/commitments", "addRecord"),
-		tagged("channel/commitments", "addReader"),
-		tagged("channel/commitments", "sigsRecord"),
-		tagged("htlcswitch", "forwardStub"),
-		tagged("htlcswitch", "resolution"),
-		{"groups/mail", "*counters) Walk(", "&c.Oldest)\n\tcodec.Number(w, &c.Expected)", "&c.Expected)\n\tcodec.Number(w, &c.Oldest)"},
-		tagged("groups/mail", "counters"),
-		renumbered("channel", "slowState"),
-		renumbered("op", "Deposit"),
+		{"contract/migrate", "var laterFormats =", "}", ", nextFormat}"},
+		tagged("protocol/channel/commitments", "addRecord"),
+		tagged("protocol/channel/commitments", "addReader"),
+		tagged("protocol/channel/commitments", "sigsRecord"),
+		tagged("protocol/htlcswitch", "forwardStub"),
+		tagged("protocol/switchkit", "Resolution"),
+		{"groupkit/mail", "*counters) Walk(", "&c.Oldest)\n\tcodec.Number(w, &c.Expected)", "&c.Expected)\n\tcodec.Number(w, &c.Oldest)"},
+		tagged("groupkit/mail", "counters"),
+		renumbered("protocol/channel", "slowState"),
+		renumbered("contract/op", "Deposit"),
 		renumbered("cluster/replica", "report"),
 	}
 }
@@ -93,7 +93,7 @@ func (r Release) sources(internal string) (sources, error) {
 	if err != nil {
 		return nil, err
 	}
-	files := sources{filepath.Join(internal, "migrate/next.go"): string(conversions)}
+	files := sources{filepath.Join(internal, "contract/migrate/next.go"): string(conversions)}
 	for _, e := range r.edits() {
 		if err := files.apply(filepath.Join(internal, e.pkg), e); err != nil {
 			return nil, err

@@ -6,9 +6,9 @@ import (
 	"slices"
 	"time"
 
-	"harborlane.example/spliced/internal/curve"
-	"harborlane.example/spliced/internal/ln"
-	"harborlane.example/spliced/internal/lnwire"
+	"harborlane.example/spliced/internal/base/ln"
+	"harborlane.example/spliced/internal/bolt/lnwire"
+	"harborlane.example/spliced/internal/crypto/curve"
 )
 
 // Log is all that one node has announced, in order.

@@ -6,11 +6,11 @@ import (
 	"slices"
 	"time"
 
+	"harborlane.example/spliced/internal/base/ln"
+	"harborlane.example/spliced/internal/contract/op"
 	"harborlane.example/spliced/internal/lab/proc"
 	"harborlane.example/spliced/internal/lab/record"
 	"harborlane.example/spliced/internal/lab/workload"
-	"harborlane.example/spliced/internal/ln"
-	"harborlane.example/spliced/internal/op"
 )
 
 const (
@@ -233,7 +233,7 @@ func (p *peer) come(now time.Duration) {
 
 // getsNotice reports whether the peer is always told before it stops, and so may say when it is in the foreground.
 func (p *peer) getsNotice() bool {
-	return !p.noForeground && (!p.Phone || p.plan.Phones.SuspendShare == 0)
+	return !p.noForeground && p.router == nil && (!p.Phone || p.plan.Phones.SuspendShare == 0)
 }
 
 func (p *peer) setDialling(on bool) error {

@@ -3,8 +3,10 @@ package peers
 import (
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"harborlane.example/spliced/internal/chain"
+	"harborlane.example/spliced/internal/lab/wan"
 )
 
 // blockStore is a chain client that keeps every block. A node that starts again reads all those that it has
@@ -28,6 +30,27 @@ func (s *blockStore) Next(after chain.Cursor, deliver func(*chain.Block)) {
 	s.Source.Next(after, func(b *chain.Block) {
 		s.after.LoadOrStore(b.Prev, b)
 		deliver(b)
+	})
+}
+
+// blockSpread is the time over which a new block reaches the peers of a process. Real phones poll at their own times, and
+// thousands that read it at once would hold up each other's payments.
+const blockSpread = time.Second
+
+// polled is the chain client of a peer that hears of each new block some time after its process does.
+type polled struct {
+	chain.Source
+	peer *peer
+}
+
+func (s polled) Next(after chain.Cursor, deliver func(*chain.Block)) {
+	p := s.peer
+	if p.now() == 0 || after.Height < s.Tip().Height {
+		s.Source.Next(after, deliver)
+		return
+	}
+	s.Source.Next(after, func(b *chain.Block) {
+		wan.After(blockSpread*time.Duration(p.tenant)/time.Duration(len(p.plan.Peers)), func() { deliver(b) })
 	})
 }
 

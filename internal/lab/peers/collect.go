@@ -11,11 +11,11 @@ import (
 	"github.com/btcsuite/btcd/wire/v2"
 	"golang.org/x/sync/errgroup"
 
+	"harborlane.example/spliced/internal/base/ln"
+	"harborlane.example/spliced/internal/contract/op"
 	"harborlane.example/spliced/internal/lab/proc"
 	"harborlane.example/spliced/internal/lab/record"
 	"harborlane.example/spliced/internal/lab/workload"
-	"harborlane.example/spliced/internal/ln"
-	"harborlane.example/spliced/internal/op"
 )
 
 // readsPerPeer is how many records are asked of one node at once.
@@ -35,6 +35,9 @@ func (p *process) finish(ctx context.Context, toClose []int) (proc.None, error) 
 		return proc.None{}, err
 	}
 	return proc.None{}, p.eachRunning(func(peer *peer) error {
+		if !peer.comesAndGoes() {
+			return nil
+		}
 		if peer.at.away == nil {
 			peer.at.away = &record.Sleep{Peer: peer.number, Span: workload.Span{Start: peer.now()}}
 		}
@@ -52,7 +55,7 @@ func (p *process) collect(ctx context.Context, v Visit) (report Report, err erro
 			report.Clients.Add(own)
 			report.Finals, report.Busy = append(report.Finals, finals...), append(report.Busy, slices.DeleteFunc(ends, record.Idle)...)
 		})
-		if err := errors.Join(idleErr, finalsErr, err, peer.readPayments(ctx)); err != nil || !p.inTurns || peer.closes {
+		if err := errors.Join(idleErr, finalsErr, err, peer.readPayments(ctx)); err != nil || !peer.comesAndGoes() || peer.closes {
 			return err
 		}
 		return peer.leave(ctx)

@@ -3,10 +3,10 @@ package peers
 import (
 	"sync"
 
+	"harborlane.example/spliced/internal/base/ln"
+	"harborlane.example/spliced/internal/bolt/lnwire"
 	"harborlane.example/spliced/internal/lab/record"
-	"harborlane.example/spliced/internal/ln"
-	"harborlane.example/spliced/internal/lnwire"
-	link "harborlane.example/spliced/internal/peer"
+	link "harborlane.example/spliced/internal/network/peer"
 )
 
 // fulfilments works out from a routing peer's messages alone what each of its channels has carried. The schedule

@@ -9,16 +9,16 @@ import (
 
 	"github.com/btcsuite/btcd/wire/v2"
 
-	"harborlane.example/spliced/internal/bolt3"
-	"harborlane.example/spliced/internal/curve"
-	"harborlane.example/spliced/internal/keys"
+	"harborlane.example/spliced/internal/base/ln"
+	"harborlane.example/spliced/internal/bolt/bolt3"
+	"harborlane.example/spliced/internal/bolt/keys"
+	"harborlane.example/spliced/internal/bolt/lnwire"
+	"harborlane.example/spliced/internal/crypto/curve"
 	"harborlane.example/spliced/internal/lab/proc"
 	"harborlane.example/spliced/internal/lab/record"
 	"harborlane.example/spliced/internal/lab/wan"
 	"harborlane.example/spliced/internal/lab/workload"
-	"harborlane.example/spliced/internal/ln"
-	"harborlane.example/spliced/internal/lnwire"
-	"harborlane.example/spliced/internal/wallet"
+	"harborlane.example/spliced/internal/protocol/wallet"
 )
 
 const (

@@ -8,11 +8,11 @@ import (
 	"sync/atomic"
 
 	"harborlane.example/spliced/internal/app/node"
+	"harborlane.example/spliced/internal/contract/op"
 	"harborlane.example/spliced/internal/lab/record"
 	"harborlane.example/spliced/internal/lab/wan"
 	"harborlane.example/spliced/internal/lab/workload"
-	"harborlane.example/spliced/internal/ledger"
-	"harborlane.example/spliced/internal/op"
+	"harborlane.example/spliced/internal/money/ledger"
 )
 
 // newcomer is a new user. It runs in the process of the merchant that pays it, and stays online.

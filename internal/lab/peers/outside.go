@@ -10,15 +10,14 @@ import (
 	"github.com/btcsuite/btcd/chainhash/v2"
 
 	"harborlane.example/spliced/internal/app/node"
+	"harborlane.example/spliced/internal/base/ln"
+	"harborlane.example/spliced/internal/contract/op"
 	"harborlane.example/spliced/internal/lab/proc"
 	"harborlane.example/spliced/internal/lab/record"
 	"harborlane.example/spliced/internal/lab/wan"
 	"harborlane.example/spliced/internal/lab/workload"
-	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/network/named"
-	"harborlane.example/spliced/internal/op"
-	link "harborlane.example/spliced/internal/peer"
-	"harborlane.example/spliced/internal/sys/socket"
+	link "harborlane.example/spliced/internal/network/peer"
 )
 
 // RoutingReserve is a routing peer's anchor reserve.
@@ -63,9 +62,10 @@ func (p *peer) risk() ln.Sat {
 }
 
 // fitRouting makes a peer's node a routing node of another implementation, which names the hub and its remote nodes.
-func (p *peer) fitRouting(c *node.Config) (err error) {
+func (p *peer) fitRouting(c *node.Config) error {
 	hub := record.NodeID(p.plan.Seed, "hub", 0)
 	c.StandardOnly, c.Coordinator, c.Policy, c.AnchorReserve, c.WalletGap = true, true, record.RoutingPolicy, RoutingReserve, walletGap
+	c.NoForwards = false
 	c.Named = named.Peers{hub: {Risk: p.risk(), Routing: true}}
 	for _, channel := range p.Channels {
 		c.Named[record.NodeID(p.plan.Seed, "remote", channel)] = named.Peer{Risk: p.risk()}
@@ -76,11 +76,15 @@ func (p *peer) fitRouting(c *node.Config) (err error) {
 		}
 		return counted{s, &p.router.fulfilments}
 	}
-	c.Listener, err = socket.Listen("127.0.0.1:0")
+	addr := p.routingAddrs[p.number]
+	listener, err := net.Listen("tcp", proc.ListenAddr(addr))
 	if err != nil {
 		return err
 	}
-	return p.bootRemotes(c.Listener.Addr().String())
+	var distance wan.Lag
+	distance.Set(p.RTT / 2)
+	c.Listener = distance.Listener(listener)
+	return p.bootRemotes(addr)
 }
 
 // bootRemotes starts the nodes beyond a routing peer, and has them dial it.
@@ -89,7 +93,6 @@ func (p *peer) bootRemotes(addr string) error {
 		c := p.configFor(record.Derive(p.plan.Seed, "remote", remote.Channels[0]), remote.tenant)
 		c.StandardOnly, c.AlwaysOn, c.NoHistory, c.WalletGap = true, true, true, walletGap
 		c.Named = named.Peers{record.NodeID(p.plan.Seed, "peer", p.number): {Risk: p.risk(), Addrs: []string{addr}}}
-		c.Dial = func(ctx context.Context, addr string) (net.Conn, error) { return wan.Dial(ctx, addr, p.RTT, func() {}) }
 		c.Observer, c.Log = remote.observe, c.Log.With("remote", remote.Channels[0])
 		n, err := node.Start(c)
 		if err != nil {

@@ -8,10 +8,10 @@ import (
 	"strconv"
 	"time"
 
+	"harborlane.example/spliced/internal/base/ln"
+	"harborlane.example/spliced/internal/contract/op"
 	"harborlane.example/spliced/internal/lab/record"
 	"harborlane.example/spliced/internal/lab/workload"
-	"harborlane.example/spliced/internal/ln"
-	"harborlane.example/spliced/internal/op"
 )
 
 // InvoiceLead is how long before a payment its invoice is made. A run begins this long before time 0.
@@ -63,8 +63,7 @@ func (p *process) pace(lead, every time.Duration, wanted func(*workload.Payment)
 	}
 }
 
-// announcePayments tells both ends of each payment ahead of its time. Like startPayments it is a task
-// itself, and so can add tasks without spawn's lock.
+// announcePayments tells both ends of each payment ahead of its time.
 func (p *process) announcePayments() {
 	p.pace(InvoiceLead, announceEvery, func(*workload.Payment) bool { return true }, func(pay *workload.Payment) {
 		if payer := p.party(pay.From); payer != nil {
@@ -72,7 +71,7 @@ func (p *process) announcePayments() {
 		}
 		if payee := p.party(pay.To); payee != nil {
 			payee.setDue(pay, true)
-			p.tasks.Go(func() { payee.addInvoice(pay) })
+			p.call(func() { payee.addInvoice(pay) })
 		}
 	})
 }
@@ -80,7 +79,16 @@ func (p *process) announcePayments() {
 // startPayments starts each payment at its time, whatever is still unfinished.
 func (p *process) startPayments() {
 	p.pace(0, startEvery, func(pay *workload.Payment) bool { return p.owners[int(pay.From)] != nil }, func(pay *workload.Payment) {
-		p.tasks.Go(func() { p.party(pay.From).pay(pay) })
+		p.call(func() { p.party(pay.From).pay(pay) })
+	})
+}
+
+// call adds a task, for one that is a task itself.
+func (p *process) call(task func()) {
+	p.tasks.Add(1)
+	p.callers.Go(func() {
+		defer p.tasks.Done()
+		task()
 	})
 }
 
@@ -116,7 +124,7 @@ func (p *process) request(pay *workload.Payment) *op.Pay {
 	case to.Beyond != nil:
 		// The hint starts at no peer of the payer's, which therefore has the hub find a route.
 		request.Payee, request.Hints, request.FeeLimit = to.Beyond.Peer, [][]ln.Hop{{to.Beyond.Hint}}, 0
-		request.ShortOnion, request.LocalOnion, request.MultiPart = false, false, true
+		request.ShortOnion, request.LocalOnion, request.LocalRelay, request.MultiPart = false, false, !p.fullOnions, true
 	case from.Beyond != nil:
 		// A remote node keeps no graph, so it is given the hop to the hub as well.
 		toHub := ln.Hop{Node: from.Peer, Channel: from.PeerAlias, Policy: record.RoutingPolicy}

@@ -6,11 +6,11 @@ import (
 	"time"
 
 	"harborlane.example/spliced/internal/app/node"
+	"harborlane.example/spliced/internal/base/ln"
+	"harborlane.example/spliced/internal/contract/op"
 	"harborlane.example/spliced/internal/lab/record"
 	"harborlane.example/spliced/internal/lab/workload"
-	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/network/named"
-	"harborlane.example/spliced/internal/op"
 )
 
 const (
@@ -46,6 +46,7 @@ func (p *peer) boot() error {
 		c.Named = named.Peers{record.NodeID(p.plan.Seed, "hub", 0): {Risk: ln.Sat(p.RiskSat)}}
 	}
 	c.Dial, c.Tap, c.Observer, c.Log = p.dial, p.tap, p.observe, c.Log.With("peer", p.number)
+	c.Chain = polled{c.Chain, p}
 	blocks := &subscription{Source: c.Chain}
 	if p.inTurns {
 		c.Chain, c.WalletGap = blocks, walletGap

@@ -20,16 +20,17 @@ import (
 	"harborlane.example/spliced/internal/app/config"
 	"harborlane.example/spliced/internal/app/machine"
 	"harborlane.example/spliced/internal/app/node"
+	"harborlane.example/spliced/internal/base/ln"
+	"harborlane.example/spliced/internal/bolt/keys"
 	"harborlane.example/spliced/internal/chain"
 	"harborlane.example/spliced/internal/cluster/replica"
-	"harborlane.example/spliced/internal/keys"
+	"harborlane.example/spliced/internal/contract/op"
 	"harborlane.example/spliced/internal/lab/miner"
 	"harborlane.example/spliced/internal/lab/proc"
 	"harborlane.example/spliced/internal/lab/record"
 	"harborlane.example/spliced/internal/lab/simchain"
 	"harborlane.example/spliced/internal/lab/workload"
-	"harborlane.example/spliced/internal/ln"
-	"harborlane.example/spliced/internal/op"
+	"harborlane.example/spliced/internal/sys/workers"
 )
 
 // Role names the process.
@@ -51,6 +52,8 @@ type Config struct {
 	IgnoreRetryAfter bool
 	// InTurns has a peer leave once its channels are open, and again once they are audited. A phone that is offline then runs no node.
 	InTurns bool
+	// RoutingAddrs has the address at which each routing peer listens, by its number.
+	RoutingAddrs map[int]string
 }
 
 // Identity is how the hub and the faucet reach a peer.
@@ -165,6 +168,8 @@ const (
 	ForceClose proc.Method[int, *op.Channel] = "force-close"
 	// GetWallet reads a peer's wallet.
 	GetWallet proc.Method[int, *op.Wallet] = "get wallet"
+	// Leave stops the nodes that stayed for a close.
+	Leave proc.Method[proc.None, proc.None] = "leave"
 )
 
 // Peers that share a Host pool the cache and the log that each would have alone, up to a limit.
@@ -183,7 +188,8 @@ type process struct {
 	// peers is by their numbers, and owners by those of their channels.
 	peers, owners map[int]*peer
 	// remotes has the node beyond each public channel, by that channel's number.
-	remotes map[int]*peer
+	remotes      map[int]*peer
+	routingAddrs map[int]string
 	// members has the peers that are in a wave.
 	members   []*peer
 	newcomers []*newcomer
@@ -202,6 +208,8 @@ type process struct {
 	ctx   context.Context
 	stop  context.CancelFunc
 	tasks sync.WaitGroup
+	// callers run the payments and invoices, on stacks that have already grown.
+	callers *workers.Pool
 
 	paid, unpaid, connections, joining atomic.Int64
 
@@ -218,6 +226,7 @@ func Register(s *proc.Server) {
 		pages: map[int]*record.Packed{}, watcher: record.Watcher{Machine: record.AtPeer}}
 	p.log.Drafts = map[chainhash.Hash][]wire.OutPoint{}
 	p.ctx, p.stop = context.WithCancel(context.Background())
+	p.callers = workers.NewPool(p.ctx.Done())
 	Start.Handle(s, p.start)
 	Locate.Handle(s, p.locate)
 	Boot.Handle(s, p.bootTurn)
@@ -244,6 +253,9 @@ func Register(s *proc.Server) {
 	ForceClose.Handle(s, func(ctx context.Context, channel int) (*op.Channel, error) {
 		return p.owners[channel].node().CloseChannel(ctx, &op.Close{Channel: p.channel(channel).PeerAlias, Force: true})
 	})
+	Leave.Handle(s, func(ctx context.Context, _ proc.None) (proc.None, error) {
+		return proc.None{}, p.eachRunning(func(peer *peer) error { return peer.leave(ctx) })
+	})
 	GetWallet.Handle(s, func(ctx context.Context, peer int) (*op.Wallet, error) {
 		return p.peers[peer].node().GetWallet(ctx, &op.GetWallet{})
 	})
@@ -252,6 +264,7 @@ func Register(s *proc.Server) {
 func (p *process) start(ctx context.Context, cfg Config) (proc.None, error) {
 	p.plan, p.payments, p.tapAll, p.fullOnions = cfg.Part, cfg.Payments, cfg.TapAll, cfg.FullOnions
 	p.noForeground, p.ignoreRetryAfter, p.inTurns = cfg.NoForeground, cfg.IgnoreRetryAfter, cfg.InTurns
+	p.routingAddrs = cfg.RoutingAddrs
 	if p.inTurns {
 		p.watcher.SkipSetUp()
 	}
@@ -269,6 +282,7 @@ func (p *process) start(ctx context.Context, cfg Config) (proc.None, error) {
 	shared := int64(len(p.plan.Peers))
 	host, err := openHost(replica.Config{
 		Dir: cfg.Dir, FS: vfs.Default, CacheBytes: min(shared*phoneCache, mostCache), SegmentBytes: min(shared*phoneSegment, mostSegment), Log: log,
+		NoReceipts: shared > 1,
 	})
 	if err != nil {
 		return proc.None{}, err

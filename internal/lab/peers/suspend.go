@@ -8,7 +8,7 @@ import (
 
 	"harborlane.example/spliced/internal/app/node"
 	"harborlane.example/spliced/internal/chain"
-	"harborlane.example/spliced/internal/groups/group"
+	"harborlane.example/spliced/internal/contract/group"
 	"harborlane.example/spliced/internal/lab/wan"
 )
 

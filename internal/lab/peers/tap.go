@@ -10,12 +10,12 @@ import (
 
 	"github.com/btcsuite/btcd/chainhash/v2"
 
+	"harborlane.example/spliced/internal/base/ln"
+	"harborlane.example/spliced/internal/bolt/lnwire"
 	"harborlane.example/spliced/internal/chain"
 	"harborlane.example/spliced/internal/lab/record"
 	"harborlane.example/spliced/internal/lab/workload"
-	"harborlane.example/spliced/internal/ln"
-	"harborlane.example/spliced/internal/lnwire"
-	link "harborlane.example/spliced/internal/peer"
+	link "harborlane.example/spliced/internal/network/peer"
 )
 
 // side is the end that sent a message.

@@ -8,10 +8,10 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"harborlane.example/spliced/internal/contract/op"
 	"harborlane.example/spliced/internal/lab/proc"
 	"harborlane.example/spliced/internal/lab/record"
 	"harborlane.example/spliced/internal/lab/workload"
-	"harborlane.example/spliced/internal/op"
 )
 
 const (
@@ -66,8 +66,11 @@ func (p *process) eachRunning(do func(*peer) error) error {
 	})
 }
 
+// comesAndGoes reports whether the peer leaves between its turns. A routing peer stays, since its remote nodes depend on it.
+func (p *peer) comesAndGoes() bool { return p.inTurns && p.router == nil }
+
 func (p *process) bootTurn(_ context.Context, t workload.Turn) (proc.None, error) {
-	return proc.None{}, each(p.peersOf(t), callsAtOnce, (*peer).boot)
+	return proc.None{}, each(slices.DeleteFunc(p.peersOf(t), (*peer).isRunning), callsAtOnce, (*peer).boot)
 }
 
 func (p *peer) connect(ctx context.Context) error {
@@ -122,7 +125,7 @@ func (p *process) confirm(ctx context.Context, t workload.Turn) (opened []record
 				opened = append(opened, peer.opened(end))
 			}
 		})
-		if err != nil || !p.inTurns {
+		if err != nil || !peer.comesAndGoes() {
 			return err
 		}
 		return peer.leave(ctx)
@@ -160,6 +163,9 @@ type Visit struct {
 func (p *process) reconnect(ctx context.Context, v Visit) (proc.None, error) {
 	deadline := time.Now().Add(v.Patience)
 	return proc.None{}, each(p.peersOf(v.Turn), dialsAtOnce, func(peer *peer) error {
+		if !peer.comesAndGoes() {
+			return nil
+		}
 		peer.come(peer.now())
 		if err := peer.node().Connect(ctx, &op.Connect{Peer: p.hub.ID, Addrs: p.hub.Addrs}); err != nil {
 			return err

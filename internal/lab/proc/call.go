@@ -12,7 +12,7 @@ import (
 	"strconv"
 	"sync"
 
-	"harborlane.example/spliced/internal/op"
+	"harborlane.example/spliced/internal/contract/op"
 	"harborlane.example/spliced/internal/sys/gctuner"
 )
 

@@ -6,6 +6,8 @@ import (
 	"os"
 	"runtime"
 	"runtime/pprof"
+	"runtime/trace"
+	"time"
 )
 
 // Any child answers these, which take the path of a file to write.
@@ -14,7 +16,12 @@ const (
 	StartProfile Method[string, None] = "start profile"
 	// EndProfile finishes it, and writes a profile of the heap.
 	EndProfile Method[string, None] = "end profile"
+	// Trace writes an execution trace of the next TraceLength.
+	Trace Method[string, None] = "trace"
 )
+
+// TraceLength covers a failover. A busy process writes about 10 MB of trace a second.
+const TraceLength = 5 * time.Second
 
 func handleProfiles(s *Server) {
 	StartProfile.Handle(s, func(_ context.Context, path string) (None, error) {
@@ -23,6 +30,17 @@ func handleProfiles(s *Server) {
 			return None{}, err
 		}
 		return None{}, pprof.StartCPUProfile(file)
+	})
+	Trace.Handle(s, func(_ context.Context, path string) (None, error) {
+		file, err := os.Create(path)
+		if err != nil {
+			return None{}, err
+		}
+		if err = trace.Start(file); err == nil {
+			time.Sleep(TraceLength)
+			trace.Stop()
+		}
+		return None{}, errors.Join(err, file.Close())
 	})
 	EndProfile.Handle(s, func(_ context.Context, path string) (None, error) {
 		pprof.StopCPUProfile()

@@ -1,8 +1,8 @@
 package record
 
 import (
-	"harborlane.example/spliced/internal/keys"
-	"harborlane.example/spliced/internal/ln"
+	"harborlane.example/spliced/internal/base/ln"
+	"harborlane.example/spliced/internal/bolt/keys"
 )
 
 // NodeID returns the id of the node whose seed Derive gives.

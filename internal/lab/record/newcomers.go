@@ -3,10 +3,10 @@ package record
 import (
 	"context"
 
-	"harborlane.example/spliced/internal/books"
-	"harborlane.example/spliced/internal/ledger"
-	"harborlane.example/spliced/internal/ln"
-	"harborlane.example/spliced/internal/op"
+	"harborlane.example/spliced/internal/app/books"
+	"harborlane.example/spliced/internal/base/ln"
+	"harborlane.example/spliced/internal/contract/op"
+	"harborlane.example/spliced/internal/money/ledger"
 )
 
 // Newcomer is what became of a new user.

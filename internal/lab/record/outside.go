@@ -1,8 +1,8 @@
 package record
 
 import (
-	"harborlane.example/spliced/internal/ln"
-	"harborlane.example/spliced/internal/op"
+	"harborlane.example/spliced/internal/base/ln"
+	"harborlane.example/spliced/internal/contract/op"
 )
 
 // RoutingPolicy is what every routing peer charges. It differs from the hub's, so that the audit notices if one is taken for the other.

@@ -6,9 +6,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"harborlane.example/spliced/internal/base/ln"
+	"harborlane.example/spliced/internal/contract/op"
 	"harborlane.example/spliced/internal/lab/workload"
-	"harborlane.example/spliced/internal/ln"
-	"harborlane.example/spliced/internal/op"
 )
 
 func TestPackedRecordsComeBackWholeOrNotAtAll(t *testing.T) {

@@ -5,8 +5,8 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"harborlane.example/spliced/internal/contract/op"
 	"harborlane.example/spliced/internal/lab/workload"
-	"harborlane.example/spliced/internal/op"
 )
 
 // ReadsAtOnce is enough to keep every shard's batches full.

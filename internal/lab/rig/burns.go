@@ -3,9 +3,9 @@ package rig
 import (
 	"github.com/btcsuite/btcd/wire/v2"
 
-	"harborlane.example/spliced/internal/bolt3"
-	"harborlane.example/spliced/internal/channel"
-	"harborlane.example/spliced/internal/ln"
+	"harborlane.example/spliced/internal/base/ln"
+	"harborlane.example/spliced/internal/bolt/bolt3"
+	"harborlane.example/spliced/internal/protocol/channel"
 )
 
 // maxBurn is the most that a penalty may fall short of the victim's balance.

@@ -3,7 +3,7 @@ package rig
 import (
 	"slices"
 
-	"harborlane.example/spliced/internal/lnwire"
+	"harborlane.example/spliced/internal/bolt/lnwire"
 )
 
 // checkSealed holds a node to the rule that a signed close pays the present balances. That signature

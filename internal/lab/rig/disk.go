@@ -3,11 +3,11 @@ package rig
 import (
 	"slices"
 
-	"harborlane.example/spliced/internal/channel"
-	"harborlane.example/spliced/internal/groups/group/grouptest"
-	"harborlane.example/spliced/internal/groups/slot"
-	"harborlane.example/spliced/internal/ln"
-	"harborlane.example/spliced/internal/op"
+	"harborlane.example/spliced/internal/base/ln"
+	"harborlane.example/spliced/internal/contract/group/grouptest"
+	"harborlane.example/spliced/internal/contract/op"
+	"harborlane.example/spliced/internal/contract/slot"
+	"harborlane.example/spliced/internal/protocol/channel"
 )
 
 // Disk is a copy of all that a node has stored.

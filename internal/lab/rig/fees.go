@@ -1,6 +1,6 @@
 package rig
 
-import "harborlane.example/spliced/internal/ln"
+import "harborlane.example/spliced/internal/base/ln"
 
 // SetFeeRate makes the node's estimate differ from the market. Zero ends that.
 func (n *Node) SetFeeRate(rate ln.FeeRate) { n.estimate = rate }

@@ -1,10 +1,10 @@
 package rig
 
 import (
-	"harborlane.example/spliced/internal/codec"
-	"harborlane.example/spliced/internal/forwards"
-	"harborlane.example/spliced/internal/groups/group/grouptest"
-	"harborlane.example/spliced/internal/groups/keyspace"
+	"harborlane.example/spliced/internal/base/codec"
+	"harborlane.example/spliced/internal/contract/group/grouptest"
+	"harborlane.example/spliced/internal/contract/keyspace"
+	"harborlane.example/spliced/internal/groupkit/forwards"
 )
 
 // History collects the forwards that a hub's shards commit, as a machine's archive does.

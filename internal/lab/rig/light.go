@@ -25,7 +25,8 @@ func (v *groupView) source() chain.Source {
 	}
 	hidden := func(_ *chain.Block, tx *chain.Tx) bool { return n.Hidden != nil && n.Hidden(tx) }
 	flooded := func(at wire.OutPoint) bool { return n.Flooded[at] }
-	return lightView{simchain.Light{Source: v, Chain: n.world.Chain, Hidden: hidden, Flooded: flooded, Replayed: func() { n.Replays++ }}, n}
+	unlisted := func(tx *chain.Tx) bool { return n.Unlisted != nil && n.Unlisted(tx) }
+	return lightView{simchain.Light{Source: v, Chain: n.world.Chain, Hidden: hidden, Flooded: flooded, Unlisted: unlisted, Replayed: func() { n.Replays++ }}, n}
 }
 
 // SetLight takes effect at the node's next start.

@@ -4,13 +4,13 @@ import (
 	"sync/atomic"
 	"time"
 
-	"harborlane.example/spliced/internal/groups/group"
-	"harborlane.example/spliced/internal/groups/group/grouptest"
-	"harborlane.example/spliced/internal/groups/keyspace"
-	"harborlane.example/spliced/internal/groups/move"
-	"harborlane.example/spliced/internal/groups/move/movetest"
+	"harborlane.example/spliced/internal/contract/group"
+	"harborlane.example/spliced/internal/contract/group/grouptest"
+	"harborlane.example/spliced/internal/contract/keyspace"
+	"harborlane.example/spliced/internal/contract/slot"
+	"harborlane.example/spliced/internal/groupkit/move"
+	"harborlane.example/spliced/internal/groupkit/move/movetest"
 	"harborlane.example/spliced/internal/groups/shard"
-	"harborlane.example/spliced/internal/groups/slot"
 )
 
 // routing stands in for what a hub's machines know of its slots.

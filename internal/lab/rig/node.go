@@ -6,30 +6,31 @@ import (
 	"crypto/sha256"
 	"log/slog"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/btcsuite/btcd/chaincfg/v2"
 	"github.com/btcsuite/btcd/chainhash/v2"
 	"github.com/btcsuite/btcd/wire/v2"
 
+	"harborlane.example/spliced/internal/base/ln"
+	"harborlane.example/spliced/internal/bolt/keys"
+	"harborlane.example/spliced/internal/bolt/lnwire"
+	"harborlane.example/spliced/internal/bolt/lsps"
 	"harborlane.example/spliced/internal/chain"
-	"harborlane.example/spliced/internal/channel"
+	"harborlane.example/spliced/internal/contract/group"
+	"harborlane.example/spliced/internal/contract/group/grouptest"
+	"harborlane.example/spliced/internal/contract/op"
 	"harborlane.example/spliced/internal/groups/control"
-	"harborlane.example/spliced/internal/groups/group"
-	"harborlane.example/spliced/internal/groups/group/grouptest"
 	"harborlane.example/spliced/internal/groups/shard"
 	"harborlane.example/spliced/internal/groups/shard/admission"
-	"harborlane.example/spliced/internal/keys"
 	"harborlane.example/spliced/internal/lab/owngossip"
-	"harborlane.example/spliced/internal/ln"
-	"harborlane.example/spliced/internal/lnwire"
-	"harborlane.example/spliced/internal/lsps"
+	"harborlane.example/spliced/internal/money/recovery"
+	"harborlane.example/spliced/internal/money/risk"
+	"harborlane.example/spliced/internal/money/treasury"
 	"harborlane.example/spliced/internal/network/named"
-	"harborlane.example/spliced/internal/op"
-	"harborlane.example/spliced/internal/recovery"
-	"harborlane.example/spliced/internal/risk"
-	"harborlane.example/spliced/internal/settlement"
-	"harborlane.example/spliced/internal/treasury"
+	"harborlane.example/spliced/internal/protocol/channel"
+	"harborlane.example/spliced/internal/protocol/settlement"
 )
 
 // Policy is what every node charges to forward.
@@ -68,8 +69,9 @@ type Options struct {
 	RenewAfter, CloseAfter uint64
 	// Treasury is as in shard.Config.
 	Treasury treasury.Rules
-	// EvictAfter is as in shard.Config, except that the default is shard.EvictAtOnce.
-	EvictAfter time.Duration
+	// EvictAfter is as in shard.Config, except that the default is shard.EvictAtOnce unless EvictsAsShipped.
+	EvictAfter      time.Duration
+	EvictsAsShipped bool
 	// Crowded has it act as a machine with very many payments.
 	Crowded bool
 	// InFlight, if set, has it act as an overloaded machine with that limit on payments in flight.
@@ -80,10 +82,10 @@ type Options struct {
 	OldIDs bool
 	// Roomy has it open channels as an earlier release did, which let a peer that takes no allowance have 483 HTLCs.
 	Roomy bool
+	// Tower is its watchtower, if it has one.
+	Tower *Tower
 	// Features is what its peers see in init. The default is all that the node offers.
 	Features lnwire.Features
-	// Version is the same for the settlement extension.
-	Version lnwire.Version
 }
 
 // Standard returns the features of a node that splices, but lacks our extension.
@@ -97,7 +99,7 @@ func Released() lnwire.Features {
 	return Standard().Offer(lnwire.BasicMPP, lnwire.Keysend, lnwire.Settlements)
 }
 
-// Plain returns the features of a node that lacks only the claim window, as release 3576d47a does.
+// Plain returns the features of a node that lacks only the claim window.
 func Plain() lnwire.Features { return lnwire.Offered().Without(lnwire.ClaimWindow) }
 
 // Node is a control group and its shards.
@@ -132,6 +134,8 @@ type Node struct {
 	Hints   [][]byte
 	// Flooded has the outputs whose scripts have histories too long for those servers.
 	Flooded map[wire.OutPoint]bool
+	// Unlisted, if set, picks the transactions that those servers give only when they are asked for by txid.
+	Unlisted func(*chain.Tx) bool
 	// Skipped counts the times that an idle channel has not been given a block.
 	Skipped int
 	// Preferred holds the peers that its shards say are mid-splice.
@@ -176,9 +180,11 @@ func (w *World) Node(name string, o Options) *Node {
 		SettleEvery: o.SettleEvery, Sell: o.Sell, Strangers: o.Strangers, Named: o.Named, Announce: n.announce, PhoneClaim: o.PhoneClaim, AlwaysOn: o.AlwaysOn, NoForwards: o.NoForwards,
 		Recall: func(_ ln.NodeID, _ []string, served string) { n.Recalled = served },
 		Learn:  func(id ln.NodeID, addrs []string) { n.Learned[id] = addrs }, Saved: n.checkSaved, Skipped: n.checkSkipped, KeepsReserve: o.AnchorReserve > 0,
-		AskHeights: o.Watchful, KeysByPeer: o.KeysByPeer, OldIDs: o.OldIDs, Crowded: o.Crowded, RenewAfter: o.RenewAfter, CloseAfter: o.CloseAfter, Treasury: o.Treasury, RecordsForwards: o.Hub, EvictAfter: cmp.Or(o.EvictAfter, shard.EvictAtOnce), Deadlines: o.Deadlines, Trampoline: o.Trampoline,
+		AskHeights: o.Watchful, KeysByPeer: o.KeysByPeer, OldIDs: o.OldIDs, Crowded: o.Crowded, RenewAfter: o.RenewAfter, CloseAfter: o.CloseAfter, Treasury: o.Treasury, RecordsForwards: o.Hub, EvictAfter: o.evictAfter(), Deadlines: o.Deadlines, Trampoline: o.Trampoline,
 	}
 	n.shard.Moves = n.followMoves()
+	n.shard.NewPrices = new(atomic.Pointer[op.Prices])
+	n.SetTower(o.Tower)
 	if o.InFlight > 0 {
 		n.shard.Admission = admission.Fixed(o.InFlight)
 	}
@@ -211,7 +217,7 @@ func (n *Node) prefer(id ln.NodeID, preferred bool) {
 }
 
 func (n *Node) init() *lnwire.Init {
-	return &lnwire.Init{Features: n.Features, Coordinator: n.Hub, Trampoline: n.Trampoline, Version: cmp.Or(n.Version, lnwire.OurVersion)}
+	return &lnwire.Init{Features: n.Features, Coordinator: n.Hub, Trampoline: n.Trampoline, Version: lnwire.OurVersion}
 }
 
 func (n *Node) observe(event any) {
@@ -415,15 +421,15 @@ type view struct {
 	lags    bool
 }
 
-// Blind keeps new blocks, and the answers to look-ups, from the node until See.
-func (n *Node) Blind() { n.view.blindAt = new(n.view.Tip()) }
+// Unsync keeps new blocks, and the answers to look-ups, from the node until See.
+func (n *Node) Unsync() { n.view.blindAt = new(n.view.Tip()) }
 
-// Lag is Blind with a server that is some blocks behind, and answers look-ups. Lookups must make those old.
+// Lag is ChainUnsynced with a server that is some blocks behind, and answers look-ups. Lookups must make those old.
 func (n *Node) Lag(blocks int32) {
 	n.view.blindAt, n.view.lags = new(n.world.Chain.Block(n.view.Tip().Height-blocks).Cursor), true
 }
 
-// See ends Blind.
+// See ends ChainUnsynced.
 func (n *Node) See() {
 	held := n.view.held
 	n.view.blindAt, n.view.held, n.view.lags = nil, nil, false
@@ -491,4 +497,11 @@ func (v *view) Broadcast(tx *wire.MsgTx, done func(error)) {
 	} else if done != nil {
 		done(nil)
 	}
+}
+
+func (o Options) evictAfter() time.Duration {
+	if o.EvictsAsShipped {
+		return 0
+	}
+	return cmp.Or(o.EvictAfter, shard.EvictAtOnce)
 }

@@ -3,9 +3,9 @@ package rig
 import (
 	"crypto/sha256"
 
-	"harborlane.example/spliced/internal/keys"
-	"harborlane.example/spliced/internal/ln"
-	"harborlane.example/spliced/internal/lnwire"
+	"harborlane.example/spliced/internal/base/ln"
+	"harborlane.example/spliced/internal/bolt/keys"
+	"harborlane.example/spliced/internal/bolt/lnwire"
 	"harborlane.example/spliced/internal/network/named"
 )
 

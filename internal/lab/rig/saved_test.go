@@ -6,8 +6,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"harborlane.example/spliced/internal/channel"
-	"harborlane.example/spliced/internal/htlc"
+	"harborlane.example/spliced/internal/contract/htlc"
+	"harborlane.example/spliced/internal/protocol/channel"
 )
 
 // complaints keeps a World's errors from failing the test.
@@ -25,7 +25,7 @@ func TestAChangeThatIsNotSavedIsNoticed(t *testing.T) {
 		"its Serial": func(c *channel.Channel) { c.Serial++ },
 		"its Hint":   func(c *channel.Channel) { c.Hint.Channel++ },
 		`its record "i`: func(c *channel.Channel) {
-			require.Nil(t, c.Offer(htlc.Offer{Amount: 1000, Origin: []byte{htlc.OriginPayment}}))
+			require.Nil(t, c.AddHTLC(htlc.Outgoing{Amount: 1000, Origin: []byte{htlc.OriginPayment}}))
 		},
 	} {
 		w, alice, _ := Pair(t, Options{})

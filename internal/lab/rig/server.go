@@ -6,7 +6,7 @@ import (
 	"harborlane.example/spliced/internal/chain"
 )
 
-// Server is how a Watchful node's chain server behaves while the node is Blind.
+// Server is how a Watchful node's chain server behaves while the node is ChainUnsynced.
 type Server uint8
 
 const (
@@ -22,14 +22,14 @@ const (
 	Estimating
 )
 
-// Lose is Blind for a Watchful node, whose server behaves as given until See.
+// Lose is ChainUnsynced for a Watchful node, whose server behaves as given until See.
 func (n *Node) Lose(as Server) {
-	n.Blind()
+	n.Unsync()
 	n.view.server = as
 	n.view.Lookout()
 }
 
-// Reveal lets a Blind node have one more block.
+// Reveal lets a ChainUnsynced node have one more block.
 func (n *Node) Reveal() {
 	v := n.view
 	v.blindAt = &n.world.Chain.Block(v.blindAt.Height + 1).Cursor

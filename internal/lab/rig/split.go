@@ -5,10 +5,10 @@ import (
 	"testing"
 	"time"
 
-	"harborlane.example/spliced/internal/groups/group"
-	"harborlane.example/spliced/internal/groups/group/grouptest"
-	"harborlane.example/spliced/internal/groups/move"
-	"harborlane.example/spliced/internal/groups/slot"
+	"harborlane.example/spliced/internal/contract/group"
+	"harborlane.example/spliced/internal/contract/group/grouptest"
+	"harborlane.example/spliced/internal/contract/slot"
+	"harborlane.example/spliced/internal/groupkit/move"
 )
 
 // Upgrade restarts a node with OldIDs as one that has none, and reconnects the peers that were connected.

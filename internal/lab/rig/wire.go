@@ -8,10 +8,10 @@ import (
 	"time"
 	"weak"
 
-	"harborlane.example/spliced/internal/bolt3/bolt3test"
-	"harborlane.example/spliced/internal/ln"
-	"harborlane.example/spliced/internal/lnwire"
-	"harborlane.example/spliced/internal/peer"
+	"harborlane.example/spliced/internal/base/ln"
+	"harborlane.example/spliced/internal/bolt/bolt3/bolt3test"
+	"harborlane.example/spliced/internal/bolt/lnwire"
+	"harborlane.example/spliced/internal/network/peer"
 )
 
 // Packet is a message as it left a node's gate.
@@ -84,7 +84,7 @@ func (l *link) Close()          { l.closed = true }
 // Init hides from a node the features that it plays at lacking, where it would otherwise use them on the peer's word.
 func (l *link) Init() *lnwire.Init {
 	init := l.lane.to.init()
-	for _, feature := range []lnwire.Feature{lnwire.Allowances, lnwire.ClaimWindow, lnwire.FixedKeys} {
+	for _, feature := range []lnwire.Feature{lnwire.Allowances, lnwire.ClaimWindow, lnwire.FixedKeys, lnwire.TowerKeys, lnwire.SmallReserve, lnwire.DelayedRefunds} {
 		if !l.lane.from.Features.Has(feature) {
 			init.Features = init.Features.Without(feature)
 		}

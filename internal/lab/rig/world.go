@@ -18,11 +18,11 @@ import (
 	"github.com/btcsuite/btcd/chainhash/v2"
 	"github.com/btcsuite/btcd/wire/v2"
 
-	"harborlane.example/spliced/internal/groups/group"
-	"harborlane.example/spliced/internal/groups/group/grouptest"
+	"harborlane.example/spliced/internal/base/ln"
+	"harborlane.example/spliced/internal/contract/group"
+	"harborlane.example/spliced/internal/contract/group/grouptest"
+	"harborlane.example/spliced/internal/contract/op"
 	"harborlane.example/spliced/internal/lab/simchain"
-	"harborlane.example/spliced/internal/ln"
-	"harborlane.example/spliced/internal/op"
 )
 
 // maxRounds ends a test whose nodes never stop talking.
@@ -40,8 +40,9 @@ type World struct {
 	BeforeMessage func(*Packet)
 	BeforeTurn    func()
 
-	nodes []*Node
-	wires []*Wire
+	nodes  []*Node
+	wires  []*Wire
+	towers []*Tower
 	// roomy is set while a Roomy node opens channels.
 	roomy bool
 	keys  int
@@ -135,6 +136,9 @@ func (w *World) Starve(d time.Duration) {
 func (w *World) Mine(n int) {
 	for range n {
 		w.Chain.Mine(w.Now())
+		for _, t := range w.towers {
+			t.follow()
+		}
 		w.Run()
 	}
 }

@@ -4,10 +4,10 @@ import (
 	"fmt"
 	"slices"
 
+	"harborlane.example/spliced/internal/base/ln"
 	"harborlane.example/spliced/internal/chain"
-	"harborlane.example/spliced/internal/ln"
-	"harborlane.example/spliced/internal/op"
-	"harborlane.example/spliced/internal/recovery"
+	"harborlane.example/spliced/internal/contract/op"
+	"harborlane.example/spliced/internal/money/recovery"
 )
 
 // lostInClose reports whether the payee has seen its channel close for good, with no output left for the payment.
@@ -71,6 +71,7 @@ func (p *payment) checkAfterRestore(stored *op.Payment, invoice op.InvoiceStatus
 	knows := func(n *node) bool { return n.sound() || n.evidence == recovery.Stale }
 	payer, payee := p.from.node, p.to.node
 	first, last := p.legs()
+	_, repaid := p.pushedOnChain()
 	story := func(what string) {
 		payer.fail("%v, of %d msat, %s after a restore: it is %q and its invoice %q; the payer's HTLC was %v, and the payee's %v", p, p.order.Amount, what, status, invoice, first, last)
 	}
@@ -79,12 +80,14 @@ func (p *payment) checkAfterRestore(stored *op.Payment, invoice op.InvoiceStatus
 	case p.from.cheat() != nil || p.to.cheat() != nil:
 	case status == op.PaymentFailed && first.fate == delivered && knows(payer) && (payer.sound() || p.intent != keysend): // or it is stale-3
 		story("cost its payer the money")
-	case invoice == op.InvoicePaid && last.fate == returned && knows(payee):
+	case invoice == op.InvoicePaid && last.fate == returned && knows(payee) && (repaid == 0 || repaid < last.amount):
 		story("is misreported to its payee")
 	case last.fate == delivered && invoice != op.InvoicePaid && (payee.sound() || knows(payee) && invoice != op.InvoiceUnknown && invoice != ""):
 		story("is denied by its payee")
-	case p.forwarded() && first.fate == delivered && last.fate == returned && payee.sound():
+	case p.forwarded() && first.fate == delivered && last.fate == returned && payee.sound() && (repaid == 0 || repaid < last.amount):
 		story("stayed with the hub")
+	case p.purchase == nil && repaid > 0 && (first.fate != delivered || last.fate != returned || repaid > last.amount):
+		story("was repaid more than the hub had kept")
 	case status == op.PaymentSucceeded && invoice == op.InvoiceReversed && payee.sound():
 		story("is paid at one end and reversed at the other")
 	}

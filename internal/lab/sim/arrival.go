@@ -5,10 +5,10 @@ import (
 	"slices"
 	"time"
 
+	"harborlane.example/spliced/internal/base/ln"
+	"harborlane.example/spliced/internal/bolt/lnwire"
 	"harborlane.example/spliced/internal/chain"
-	"harborlane.example/spliced/internal/ln"
-	"harborlane.example/spliced/internal/lnwire"
-	"harborlane.example/spliced/internal/op"
+	"harborlane.example/spliced/internal/contract/op"
 )
 
 // This file has the rules for a payment that the hub collects first, and then delivers as the push of a splice or a new channel.
@@ -41,11 +41,11 @@ func (w *world) outgrow() {
 func (k *link) noteArrival(message lnwire.Message) {
 	switch m := message.(type) {
 	case *lnwire.ArrivalOffer:
-		if p := k.purchaseOf(m.Hash); p != nil && k.node == k.hub {
+		if p := k.purchaseOf(m.Hash); p != nil && k.node == k.hub && m.Via != (ln.ChannelID{}) {
 			p.purchase.push = m.Push.Msat()
 		}
 	case *lnwire.ArrivalAnswer:
-		if p := k.purchaseOf(m.Hash); m.Preimage != nil && k.sound() && k.other.sound() && (p.intent != accept || p.order.Amount-p.purchase.push > p.purchase.agreed) {
+		if p := k.purchaseOf(m.Hash); m.Preimage != nil && k.sound() && k.other.sound() && (p.intent != accept || p.purchase.tooDear || p.order.Amount-p.purchase.push > p.purchase.agreed) {
 			k.fail("%v accepts %d msat for %v", k, p.purchase.push, p)
 		}
 	case *lnwire.ArrivalResult:

@@ -5,11 +5,11 @@ import (
 	"slices"
 	"time"
 
-	"harborlane.example/spliced/internal/books"
-	"harborlane.example/spliced/internal/groups/feed"
-	"harborlane.example/spliced/internal/groups/group"
-	"harborlane.example/spliced/internal/ledger"
-	"harborlane.example/spliced/internal/op"
+	"harborlane.example/spliced/internal/app/books"
+	"harborlane.example/spliced/internal/contract/group"
+	"harborlane.example/spliced/internal/contract/op"
+	"harborlane.example/spliced/internal/groupkit/feed"
+	"harborlane.example/spliced/internal/money/ledger"
 )
 
 // Ask implements books.Source.
@@ -52,6 +52,7 @@ func (w *world) checkExports() {
 	for _, n := range where(w.nodes, func(n *node) bool { return n.honest() && !n.gone }) {
 		var deposits, halves ledger.Sums
 		summary := n.export(func(e *ledger.Entry) error {
+			n.checkNoPossibleLoss(e)
 			switch e.Kind {
 			case ledger.Unknown:
 				if n.sound() {

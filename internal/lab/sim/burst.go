@@ -1,9 +1,9 @@
 package sim
 
 import (
-	"harborlane.example/spliced/internal/groups/group"
-	"harborlane.example/spliced/internal/ln"
-	"harborlane.example/spliced/internal/op"
+	"harborlane.example/spliced/internal/base/ln"
+	"harborlane.example/spliced/internal/contract/group"
+	"harborlane.example/spliced/internal/contract/op"
 )
 
 // openBurst has the hub open several channels within moments, each by its own request, so that they share

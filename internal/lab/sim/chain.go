@@ -51,6 +51,9 @@ func (w *world) noteBlock(b *chain.Block) {
 	w.surveyBlock(b.Height)
 	w.checkLoans(b.Height)
 	w.noteRises()
+	w.checkEarlyClaims()
+	w.checkCover()
+	w.checkSpliceOuts()
 	if w.Trace != nil {
 		var ids []string
 		for _, tx := range b.Txs[1:] {
@@ -61,6 +64,7 @@ func (w *world) noteBlock(b *chain.Block) {
 	for _, tx := range b.Txs[1:] {
 		w.checkMined(tx)
 	}
+	w.tower.follow()
 }
 
 // spender returns the transaction that spends o in the best chain, and how deep it is.

@@ -6,12 +6,12 @@ import (
 	"github.com/btcsuite/btcd/chainhash/v2"
 	"github.com/btcsuite/btcd/wire/v2"
 
+	"harborlane.example/spliced/internal/base/ln"
+	"harborlane.example/spliced/internal/bolt/lnwire"
 	"harborlane.example/spliced/internal/chain"
-	"harborlane.example/spliced/internal/curve"
-	"harborlane.example/spliced/internal/groups/group"
-	"harborlane.example/spliced/internal/ln"
-	"harborlane.example/spliced/internal/lnwire"
-	"harborlane.example/spliced/internal/op"
+	"harborlane.example/spliced/internal/contract/group"
+	"harborlane.example/spliced/internal/contract/op"
+	"harborlane.example/spliced/internal/crypto/curve"
 )
 
 // channel is what an onlooker knows of one channel.
@@ -21,6 +21,8 @@ type channel struct {
 	ends [2]*end // the opener's first
 	// proposal gives the terms, which both ends share since they run the same code.
 	proposal *lnwire.OpenChannel
+	// reserves has what each side must keep.
+	reserves [2]ln.Sat
 	first    *funding
 	// since is the height that the side which did not open knew of, when the first funding was named.
 	since    int32
@@ -69,6 +71,10 @@ type end struct {
 	offered map[ln.Hash]update
 	// expensiveFor counts the last blocks at which its close was too expensive.
 	expensiveFor int
+	// unclaimedFor counts those at which it should have closed early for plain HTLCs.
+	unclaimedFor int
+	// fulfilled has the hashes whose preimages it has sent.
+	fulfilled map[ln.Hash]bool
 	// secrets is the most revocations that can have reached it.
 	secrets uint64
 	// remoteInBackup is the number of its peer's commitment in the hub's full backup.
@@ -84,6 +90,8 @@ type end struct {
 	// stale says that the node has been on a disk that it knows to be stale since the channel began, and frozenBefore
 	// that it had force-closed the channel by then.
 	stale, frozenBefore bool
+	// forgotten says that the node has been restored from its seed, or from a backup that lacks the channel.
+	forgotten bool
 	// loot is set if it is a thief's end of a channel that is being robbed.
 	loot *loot
 	// old holds those commitments to cheat with, and revokedTx is the one that it has used.
@@ -96,8 +104,21 @@ type end struct {
 	// held has the fundings on which it has ever stored a commitment, and owed those on which it must.
 	held map[*funding]bool
 	owed []*funding
+	// signedFor has those for which a signature has left it.
+	signedFor []*funding
+	// safeFrom is the first commitment that no device can have revoked, after a restore from an open head.
+	safeFrom uint64
+	// letOut is the number of the commitment that a device with a vault has handed to its chain client, if any.
+	letOut *uint64
+	// paidOffers has the ids of its offers for which it has received an update_fulfill_htlc, signed or not.
+	paidOffers []uint64
+	// splicedOut has the amounts that it has asked to splice out to its own wallet.
+	splicedOut []ln.Sat
 	// heard has the locks that the peer has announced to it.
-	heard map[chainhash.Hash]bool
+	heard  map[chainhash.Hash]bool
+	onions sentOnions
+	// blindedAdds has its offers of blinded payments, by id.
+	blindedAdds map[uint64]blindedAdd
 }
 
 func (c *channel) String() string { return "channel " + short(c.id) }
@@ -160,6 +181,7 @@ func (w *world) endsOf(n *node) []*end {
 func (k *link) addChannel(proposal *lnwire.OpenChannel, at wire.OutPoint) *channel {
 	first := &funding{at: at, balances: [2]ln.Msat{proposal.Funding.Msat() - proposal.Push, proposal.Push}}
 	c := &channel{world: k.world, id: ln.NewChannelID(at), proposal: proposal, first: first, fundings: map[chainhash.Hash]*funding{at.Hash: first}}
+	c.reserves = [2]ln.Sat{k.conn.reserves[proposal.ID], proposal.Reserve}
 	c.since, c.censored, c.pushes = k.other.knownTip(), map[int32]bool{}, map[chainhash.Hash]lnwire.Push{}
 	for side, n := range []*node{k.node, k.other.node} {
 		c.ends[side] = &end{

@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"harborlane.example/spliced/internal/ln"
+	"harborlane.example/spliced/internal/base/ln"
 )
 
 // corner is a part of the possible runs that plain seeds seldom reach. It changes the draws, and no check.
@@ -33,6 +33,10 @@ type corner struct {
 	payouts bool
 	// arrivals has phones take payments as the pushes of splices. Elsewhere they lack that feature, as those of 0.3.0 do.
 	arrivals bool
+	// policies has phones buy room under a standing fee policy.
+	policies bool
+	// blinded has half of the forwards go along blinded paths.
+	blinded bool
 	// treasury has the hub top up its first peer, and reclaim idle money from the others.
 	treasury bool
 	// absences has phones stay away with nothing under way, so that the hub evicts their channels.
@@ -41,6 +45,12 @@ type corner struct {
 	public bool
 	// lostCloses has peers force-close and then lose their disks.
 	lostCloses bool
+	// refunds has peers close or cheat while their HTLCs have delayed refunds.
+	refunds bool
+	// leaderless has peers cheat after the storm, while the hub's groups have no leader.
+	leaderless bool
+	// towers gives the phones a watchtower, and has the hub rob them in place of the wind-up.
+	towers bool
 	// thieves, if there are any, stage a theft in place of the storm.
 	thieves thieves
 	// network has payments to a far node take the place of the whole run.
@@ -51,6 +61,10 @@ type corner struct {
 	repeats bool
 	// lossy takes one shard back, amid all its traffic, in place of a restore of the whole hub.
 	lossy bool
+	// vaults gives every phone a vault, and has it restored from there in place of a backup or its seed.
+	vaults bool
+	// rollbacks stages one of the vault in place of the storm, while a wallet is on two devices.
+	rollbacks bool
 }
 
 // AnyCorner has each seed draw its own corner.
@@ -77,7 +91,14 @@ var corners = []corner{
 
 // namedCorners are run only by name. To draw them too would change the seeds of AnyCorner that tests have pinned.
 var namedCorners = []corner{
+	{name: "vaults", vaults: true, often: []string{"lost-phone"}},
+	{name: "rollbacks", vaults: true, rollbacks: true},
 	{name: "arrivals", newcomers: true, arrivals: true, often: []string{"reorg", "bumps", "double-spend"}},
+	{name: "policies", newcomers: true, arrivals: true, policies: true, often: []string{"crash", "disconnect"}},
+	{name: "blinded", blinded: true, often: []string{"payments", "crash", "force-close", "hub-rollback"}},
+	{name: "towers", towers: true, often: []string{"splices", "bumps", "crash"}},
+	{name: "delayed-refunds", long: true, refunds: true, often: []string{"splices", "bumps", "miners", "cheat"}},
+	{name: "leaderless", leaderless: true, often: []string{"payments"}},
 	{name: "splits", splits: true, often: []string{"payments"}},
 	{name: "repeats", long: true, late: true, repeats: true, often: []string{"payments", "opens", "force-close", "hub-rollback"}},
 	{name: "lossy-overrides", long: true, lossy: true, often: []string{"hub-rollback", "hub-rollback", "hub-rollback", "hub-rollback"}},
@@ -112,6 +133,9 @@ func (w *world) drawCorner() {
 	w.count("seeds in corner " + w.corner.name)
 	if w.corner.thieves != nobody {
 		w.policy.ExpiryDelta = defaultExpiryDelta
+		return
+	}
+	if w.corner.rollbacks {
 		return
 	}
 	if w.corner.network {

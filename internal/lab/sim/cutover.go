@@ -5,9 +5,9 @@ import (
 	"math"
 	"time"
 
-	"harborlane.example/spliced/internal/bolt3"
-	"harborlane.example/spliced/internal/curve"
-	"harborlane.example/spliced/internal/lnwire"
+	"harborlane.example/spliced/internal/bolt/bolt3"
+	"harborlane.example/spliced/internal/bolt/lnwire"
+	"harborlane.example/spliced/internal/crypto/curve"
 )
 
 // offersFixedKeysFrom is when a node is upgraded to fixed keys. Half of the peers are, in the course of the storm, so that
@@ -15,7 +15,7 @@ import (
 func (n *node) offersFixedKeysFrom() time.Duration {
 	id := n.ring.NodeID()
 	switch {
-	case n == n.hub:
+	case n == n.hub || n.corner.refunds:
 		return 0
 	case n.corner.lostCloses:
 		return cmp.Or(n.upgradedAt, math.MaxInt64)
@@ -29,6 +29,18 @@ func (n *node) offersFixedKeysFrom() time.Duration {
 func (c *conn) offersFixedKeys() bool {
 	a, b := c.ends[0], c.ends[1]
 	return !a.downgraded && !b.downgraded && c.since >= max(a.offersFixedKeysFrom(), b.offersFixedKeysFrom())
+}
+
+// offersTowerKeysFrom is the same for the tower's key. A quarter of the peers get it late, before or after fixed keys.
+func (n *node) offersTowerKeysFrom() time.Duration {
+	if id := n.ring.NodeID(); n != n.hub && id[4]%4 == 0 {
+		return stormLength * time.Duration(id[5]) / 256
+	}
+	return 0
+}
+
+func (c *conn) offersTowerKeys() bool {
+	return c.since >= max(c.ends[0].offersTowerKeysFrom(), c.ends[1].offersTowerKeysFrom())
 }
 
 // announcements has what an end has given as the point of each of its commitments.
@@ -45,15 +57,20 @@ func (k *link) checkPoint(e *end, number uint64, point curve.Point) {
 	first, repeated := e.points[number]
 	before, follows := e.points[number-1]
 	e.points[number] = point
-	init, fixed := k.Init(), bolt3.SchemeOf(point) == bolt3.FixedKeys
+	init, scheme, was := k.Init(), bolt3.SchemeOf(point), bolt3.SchemeOf(before)
+	fixed := scheme.Fixed()
 	switch {
 	case repeated && first != point:
 		k.fail("%v has announced two points for commitment %d", e, number)
 	case fixed && (!init.Has(lnwire.FixedKeys) || !init.Has(lnwire.ClaimWindow)):
 		k.fail("%v sends a revocation hash to a peer that has not agreed to them", e)
-	case follows && bolt3.SchemeOf(before) == bolt3.FixedKeys && !fixed:
-		k.fail("%v goes back to derived keys at commitment %d", e, number)
-	case follows && bolt3.SchemeOf(before) == bolt3.DerivedKeys && fixed:
+	case scheme == bolt3.TowerKeys && (!init.Has(lnwire.TowerKeys) || init.Coordinator):
+		k.fail("%v adds a tower's branch for a peer that has no use for one", e)
+	case follows && scheme < was:
+		k.fail("%v goes back to an earlier scheme at commitment %d", e, number)
+	case follows && !was.Fixed() && fixed:
 		k.count("moves to fixed keys")
+	case follows && was < scheme:
+		k.count("moves on to a tower's key")
 	}
 }

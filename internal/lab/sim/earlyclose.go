@@ -3,14 +3,15 @@ package sim
 import (
 	"slices"
 
-	"harborlane.example/spliced/internal/ln"
+	"harborlane.example/spliced/internal/base/ln"
 )
 
 // rise is what decides whether a rise in fees may close a channel before any deadline. Its rules follow "After a rise in fees"
-// in docs/exposure.md, and share no code with the node. They leave out the peer's revoked commitments and padded witnesses.
+// in docs/internals/exposure.md, and share no code with the node. They leave out the peer's revoked commitments and padded witnesses.
 type rise struct {
 	market, commitmentRate ln.FeeRate
-	coinless               bool
+	// unreserved is for a phone that keeps no reserve. It counts on its prepaid fees even if it has a UTXO, since that cannot save small payments.
+	unreserved bool
 	// inFlight has the HTLCs of both sides, and unsigned those to us that have been settled, and on their way for 6 blocks.
 	inFlight, unsigned []ln.Sat
 	// uncounted is the sum of those in flight that a close would not save: a phone's own payments.
@@ -29,7 +30,7 @@ const (
 // unsignedCannotWait has the grounds that need a payer which has not signed.
 func (r rise) unsignedCannotWait() bool {
 	slipping := where(r.unsigned, func(amount ln.Sat) bool { return 2*r.market.Fee(batchedClaimWeight) > amount })
-	nearlyOutrun := r.coinless && r.market <= r.commitmentRate && 4*r.market >= 3*r.commitmentRate
+	nearlyOutrun := r.unreserved && r.market <= r.commitmentRate && 4*r.market >= 3*r.commitmentRate
 	return sumOfSats(slipping) > 100_000 || sumOfSats(r.unsigned) > 100_000 && (nearlyOutrun || r.closeTooExpensive())
 }
 
@@ -72,10 +73,15 @@ func sumOfSats(amounts []ln.Sat) (sum ln.Sat) {
 
 func (e *end) rise() rise { return e.riseWith(e.inFlight()) }
 
+// countsOnPrepaid needs two spliced ends, since only those prepay.
+func (e *end) countsOnPrepaid() bool {
+	return e.node.coinless || e.node != e.hub && e.node.anchorReserve == 0 && !e.node.standard && !e.other().node.standard
+}
+
 // riseWith takes the HTLCs by the side that offered them.
 func (e *end) riseWith(open [2][]update) rise {
 	const grace = 6
-	r := rise{market: e.chain.FeeRate(), commitmentRate: e.stored.Channel.CommitFeeRate, coinless: e.node.coinless}
+	r := rise{market: e.chain.FeeRate(), commitmentRate: e.stored.Channel.CommitFeeRate, unreserved: e.countsOnPrepaid()}
 	for side, offered := range open {
 		var counted []uint64 // several commitments can have one HTLC
 		for _, u := range offered {

@@ -6,7 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"harborlane.example/spliced/internal/ln"
+	"harborlane.example/spliced/internal/base/ln"
 )
 
 func TestOnlyTheManualsGroundsExcuseAnEarlyClose(t *testing.T) {
@@ -24,8 +24,8 @@ func TestOnlyTheManualsGroundsExcuseAnEarlyClose(t *testing.T) {
 		"a phone's own payments":             {rise{market: rate(50), inFlight: pile, uncounted: 150_000}, false},
 		"a splice that lacks a little":       {rise{market: rate(50), inFlight: one, spliceLacks: 50_000}, false},
 		"a splice that lacks much":           {rise{market: rate(50), inFlight: one, spliceLacks: 50_001}, true},
-		"no coin, and a wide margin":         {rise{market: rate(10), commitmentRate: rate(20), coinless: true, unsigned: one}, false},
-		"no coin, and a narrow one":          {rise{market: rate(16), commitmentRate: rate(20), coinless: true, unsigned: one}, true},
+		"no reserve, and a wide margin":      {rise{market: rate(10), commitmentRate: rate(20), unreserved: true, unsigned: one}, false},
+		"no reserve, and a narrow one":       {rise{market: rate(16), commitmentRate: rate(20), unreserved: true, unsigned: one}, true},
 	} {
 		require.Equal(t, c.excused, c.unsignedCannotWait() || c.closeTooExpensive(), name)
 	}

@@ -8,9 +8,9 @@ import (
 
 	"github.com/btcsuite/btcd/wire/v2"
 
-	"harborlane.example/spliced/internal/groups/group"
-	"harborlane.example/spliced/internal/ln"
-	"harborlane.example/spliced/internal/op"
+	"harborlane.example/spliced/internal/base/ln"
+	"harborlane.example/spliced/internal/contract/group"
+	"harborlane.example/spliced/internal/contract/op"
 )
 
 // convergeWithin is the fourth promise.
@@ -42,14 +42,16 @@ func (w *world) end() {
 
 	w.say("script", "DRAINING")
 	w.awaitMoves()
-	w.miner.gap = func() time.Duration { return 700 * ms }
-	w.await(5*time.Minute, "every payment and other request must be answered", func() string { return w.unanswered(w.needsCoin) })
+	w.awaitAnswers()
 	w.awaitArrivals()
 	w.await(2*time.Minute, "every splice must lock, die or give way to a cancel", w.openSplice)
 	w.await(convergeWithin, "coins that no candidate needs must be released", w.reservedCoin)
 	w.welcomeInCalm()
 	w.await(time.Minute, "every bought channel must confirm", w.unconfirmed)
 	w.awaitAnnouncements()
+	if w.corner.leaderless {
+		w.cheatLeaderlessHub()
+	}
 	w.useAgain()
 	for _, c := range w.live() {
 		c.checkBalances()
@@ -78,11 +80,13 @@ func (w *world) end() {
 	}
 	w.awaitLeftovers()
 	w.await(time.Minute, "every wallet must come to rest", w.restlessWallet)
+	w.awaitKeptForwards()
 	for _, p := range w.payments {
 		if p.tries > 0 {
 			p.checkOutcome()
 		}
 	}
+	w.checkRefunds()
 	w.checkPurchases()
 	w.checkArrivals()
 	w.checkLosses()
@@ -90,6 +94,7 @@ func (w *world) end() {
 	w.checkStrangerLimit()
 	w.countMoney()
 	w.countExactly()
+	w.checkSoundNodes()
 	w.checkExports()
 	w.sleep(0)
 }
@@ -126,6 +131,21 @@ func (c *channel) disagreement() string {
 	return ""
 }
 
+// awaitAnswers waits for every answer. A payment whose channel has closed gets the blocks of a claim window more, since
+// no node may time its HTLC out during those.
+func (w *world) awaitAnswers() {
+	const gap, within, goal = 700 * ms, 5 * time.Minute, "every payment and other request must be answered"
+	w.miner.gap = func() time.Duration { return gap }
+	latest := w.now + within + claimWindow*gap
+	w.await(within, goal, func() string {
+		return w.unanswered(func(r *request) bool { return w.needsCoin(r) || w.behindClaimWindow(r) })
+	})
+	w.await(latest-w.now, goal, func() string {
+		return w.unanswered(func(r *request) bool { return w.needsCoin(r) || w.behindRefundDelay(r) })
+	})
+	w.await(latest+(refundDelay-claimWindow)*gap-w.now, goal, func() string { return w.unanswered(w.needsCoin) })
+}
+
 func (w *world) unanswered(excused func(*request) bool) string {
 	for _, n := range w.nodes {
 		n.waiting = slices.DeleteFunc(n.waiting, func(r *request) bool { return r.done })
@@ -141,13 +161,24 @@ func (w *world) unanswered(excused func(*request) bool) string {
 // needsCoin reports whether a request is a payment that can only be taken back on chain, by a phone that
 // has no coin to do that with until its own balance has waited out its delay.
 func (w *world) needsCoin(r *request) bool {
-	keyed, ok := r.body.(*op.Keyed)
-	if !ok {
-		return false
+	p := w.paymentOrderedBy(r)
+	return p != nil && p.from.node.coinless && (p.from.forcing || !p.from.sound())
+}
+
+// behindClaimWindow reports whether a request is a payment from a force-closed channel that has a claim window.
+func (w *world) behindClaimWindow(r *request) bool {
+	p := w.paymentOrderedBy(r)
+	return p != nil && p.from.status() == op.ChannelForceClosing && p.from.windowed()
+}
+
+// paymentOrderedBy returns nil for any other kind of request.
+func (w *world) paymentOrderedBy(r *request) *payment {
+	if keyed, ok := r.body.(*op.Keyed); ok {
+		if order, ok := keyed.Request.(*op.Pay); ok {
+			return w.byHash[order.Hash]
+		}
 	}
-	order := keyed.Request.(*op.Pay)
-	from := w.byHash[order.Hash].from
-	return from.node.coinless && (from.forcing || !from.sound())
+	return nil
 }
 
 // openSplice cancels the requests that are left. A standard splice with a coin that has been spent

@@ -1,6 +1,6 @@
 package sim
 
-import "harborlane.example/spliced/internal/ln"
+import "harborlane.example/spliced/internal/base/ln"
 
 // estimator is how a node's fee estimate differs from the market during the storm. The zero value is exact.
 type estimator struct {

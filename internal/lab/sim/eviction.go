@@ -5,16 +5,17 @@ import (
 	"time"
 
 	"harborlane.example/spliced/internal/chain"
+	"harborlane.example/spliced/internal/contract/op"
 	"harborlane.example/spliced/internal/groups/shard"
-	"harborlane.example/spliced/internal/op"
 )
 
-// evictAfter has the hub evict every idle, offline channel after each step, in three runs of four. The others keep the default.
+// evictAfter has the hub evict every idle, offline channel after each step, in three runs of four. In one of those, it
+// takes them back from its cache. The others keep the default.
 func (n *node) evictAfter() time.Duration {
-	if n.has("eviction") && n.hub.ring.NodeID()[5]%4 != 0 {
-		return shard.EvictAtOnce
+	if !n.has("eviction") {
+		return 0
 	}
-	return 0
+	return [...]time.Duration{0, shard.EvictToCache, shard.EvictAtOnce, shard.EvictAtOnce}[n.hub.ring.NodeID()[5]%4]
 }
 
 // stayAway takes a phone offline at a quiet moment. In one absence of three, its channel goes on chain meanwhile.

@@ -5,11 +5,12 @@ import (
 	"slices"
 	"time"
 
+	"github.com/btcsuite/btcd/btcec/v2/ecdsa"
 	"github.com/btcsuite/btcd/txscript/v2"
 	"github.com/btcsuite/btcd/wire/v2"
 
+	"harborlane.example/spliced/internal/base/ln"
 	"harborlane.example/spliced/internal/lab/simchain"
-	"harborlane.example/spliced/internal/ln"
 )
 
 // countMoney allows for fees, so it gives only a floor, and only for sound nodes. This file follows every satoshi instead, on restored
@@ -92,9 +93,27 @@ func (w *world) checkFee(r simchain.Record) {
 		}
 	}
 	w.count("fees of claims checked")
-	if fair := dearest.Fee(weightOf(r.Tx)); r.Fee > margin*fair {
+	fair, forParent := dearest.Fee(weightBeforeSigning(r.Tx)), ln.Sat(0)
+	if parent, _ := w.chain.Lookup(r.Tx.TxIn[0].PreviousOutPoint.Hash); parent.Height == r.Height && isCommitment(parent.Tx) {
+		forParent = max(0, dearest.Fee(weightOf(parent.Tx))-parent.Fee) // A penalty pays for a revoked commitment that is not yet mined.
+	}
+	if r.Fee > margin*fair+2*forParent {
 		w.fail("%v paid %d sat for claim %v, where the dearest market asked %d", n, r.Fee, r.ID, fair)
 	}
+}
+
+// weightBeforeSigning counts each signature at its greatest length, as whoever chose the fee had to.
+func weightBeforeSigning(tx *wire.MsgTx) ln.Weight {
+	const longest = 73 // with its sighash type
+	weight := weightOf(tx)
+	for _, in := range tx.TxIn {
+		for _, item := range in.Witness {
+			if _, err := ecdsa.ParseDERSignature(item); err == nil {
+				weight += ln.Weight(longest - len(item))
+			}
+		}
+	}
+	return weight
 }
 
 // prepayer returns the node whose estimate has priced a claim of n's. For a prepaid one that is the payer.

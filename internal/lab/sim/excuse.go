@@ -5,8 +5,9 @@ import (
 
 	"github.com/btcsuite/btcd/wire/v2"
 
-	"harborlane.example/spliced/internal/ln"
-	"harborlane.example/spliced/internal/recovery"
+	"harborlane.example/spliced/internal/base/ln"
+	"harborlane.example/spliced/internal/bolt/bolt3"
+	"harborlane.example/spliced/internal/money/recovery"
 )
 
 // excuse is a reason for which no Lightning node could have kept an HTLC's money. A loss without one fails the run.
@@ -24,14 +25,25 @@ const (
 
 const (
 	// successWeight is BOLT 3's for an HTLC-success transaction. claimWeight adds a coin and its change, and is
-	// the 280 vB of docs/exposure.md. childWeight is a little more than that of a commitment's CPFP child.
+	// the 280 vB of docs/internals/exposure.md. childWeight is a little more than that of a commitment's CPFP child.
 	successWeight, claimWeight, childWeight ln.Weight = 706, 1120, 800
+	// fixedKeysWeight is what fixed keys add to an HTLC's script.
+	fixedKeysWeight ln.Weight = 24
 
 	// unenforced is the most that a hub does not go on chain for: twice the fee of a close, in the dearest usual market.
 	unenforced ln.Sat = 12_000
 	// givenUpAfter is how long after its timeout became valid the hub may refund such a forward.
 	givenUpAfter = 12
 )
+
+// claimWeight is that of a claim on the commitment that has closed the channel.
+func (c *channel) claimWeight() ln.Weight {
+	_, tx := c.current()
+	if owner := c.ownerOf(tx); owner != nil && bolt3.SchemeOf(owner.points[owner.numbers[tx.TxHash()]]).Fixed() {
+		return claimWeight + fixedKeysWeight
+	}
+	return claimWeight
+}
 
 // payeeExcuse says why the receiver of an HTLC, which had the preimage from a height on, did not get the money.
 func (l leg) payeeExcuse(preimageAt int32) excuse {
@@ -48,7 +60,7 @@ func (l leg) payeeExcuse(preimageAt int32) excuse {
 
 // wasSmall reports whether an HTLC was dust, or its claim would have cost over half of it in some block of its life.
 func (l leg) wasSmall() bool {
-	dear := func(h int32) bool { return l.payee().node.priceAt(h).Fee(claimWeight) > l.amount.Sat()/2 }
+	dear := func(h int32) bool { return l.payee().node.priceAt(h).Fee(l.payer.claimWeight()) > l.amount.Sat()/2 }
 	return l.amount.Sat() < l.payer.proposal.DustLimit || countBlocks(l.payer.byHash[l.hash].height, l.deadline(), dear) > 0
 }
 
@@ -144,7 +156,7 @@ func undecidedExcuse(in, out leg) excuse {
 	spare := int(hub.policy.ExpiryDelta) + int(min(deadline-in.expiry, claimWindow)) - needed
 	censored := func(h int32) bool { return out.payer.censored[h] && h < out.closedAt }
 	tooDear := func(h int32) bool {
-		worthTimeout := hub.priceAt(h).Fee(claimWeight) <= out.amount.Sat()/2
+		worthTimeout := hub.priceAt(h).Fee(out.payer.claimWeight()) <= out.amount.Sat()/2
 		return h < out.closedAt && (!out.canClose(out.payer, h) || !worthTimeout) || h > out.deadline() && !worthTimeout
 	}
 	switch {
@@ -173,7 +185,7 @@ func (l leg) canClaim(height int32, owner *end) bool {
 	if n.coinless && owner == l.payee() && !l.bonded && l.prepaid < n.priceAt(height).Fee(successWeight) {
 		return false
 	}
-	return n.priceAt(height).Fee(claimWeight) <= l.amount.Sat()/2
+	return n.priceAt(height).Fee(l.payer.claimWeight()) <= l.amount.Sat()/2
 }
 
 // firstBid is the least feerate at which the payee begins a claim. One with no reserve may not run again to raise
@@ -225,7 +237,7 @@ func weightOf(tx *wire.MsgTx) ln.Weight {
 // has given its peer 3 blocks to settle.
 func (l leg) pricedOut(preimageAt int32) bool {
 	from := min(max(l.expiry-claimAhead, preimageAt, min(preimageAt+3, l.closedAt-1)), l.expiry)
-	affordable := func(h int32) bool { return l.payee().node.priceAt(h).Fee(claimWeight) <= l.amount.Sat()/2 }
+	affordable := func(h int32) bool { return l.payee().node.priceAt(h).Fee(l.payer.claimWeight()) <= l.amount.Sat()/2 }
 	// The payer's commitment may have come too late to be of use.
 	return countBlocks(from, l.expiry, affordable) == 0 && (l.owner == l.payee() || l.closedAt > l.expiry)
 }

@@ -7,10 +7,10 @@ import (
 	"github.com/btcsuite/btcd/wire/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"harborlane.example/spliced/internal/bolt/lnwire"
 	"harborlane.example/spliced/internal/chain"
+	"harborlane.example/spliced/internal/contract/op"
 	"harborlane.example/spliced/internal/lab/simchain"
-	"harborlane.example/spliced/internal/lnwire"
-	"harborlane.example/spliced/internal/op"
 )
 
 type fault struct {
@@ -56,7 +56,7 @@ var longFaults = []fault{
 
 // Faults returns the names of the kinds of fault.
 func Faults() (names []string) {
-	for _, f := range slices.Concat(faults, longFaults) {
+	for _, f := range slices.Concat(faults, longFaults, vaultFaults) {
 		if !slices.Contains(names, f.name) {
 			names = append(names, f.name)
 		}
@@ -64,7 +64,11 @@ func Faults() (names []string) {
 	return append(names, "sleeping-members", "no-coin", "foreground", "crowded", "overload", "eviction", "renewals", "estimates", "stranger-limit", "move", "scarce-coins", "long-storm", "override", "bad-routes", "split")
 }
 
-func (w *world) has(fault string) bool { return !slices.Contains(w.Without, fault) }
+// has is false of a phone's old disk if it has a vault, which would only find that superseded.
+func (w *world) has(fault string) bool {
+	superseded := w.corner.vaults && (fault == "peer-disk" || fault == "old-phone")
+	return !superseded && !slices.Contains(w.Without, fault)
+}
 
 // tripwire strikes when a message of one of its types leaves. The windows in which a fault is most
 // telling last milliseconds, and chance alone would seldom hit them.

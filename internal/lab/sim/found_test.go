@@ -6,9 +6,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"harborlane.example/spliced/internal/bolt/lnwire"
+	"harborlane.example/spliced/internal/contract/op"
 	"harborlane.example/spliced/internal/lab/rig"
-	"harborlane.example/spliced/internal/lnwire"
-	"harborlane.example/spliced/internal/op"
 )
 
 // These are the smallest stories of faults that seeds have found. A seed itself would not keep them,
@@ -202,7 +202,7 @@ func TestBlindNodeWaitsForASignedCloseThatItsPeerHasForgotten(t *testing.T) {
 	w, alice, bob := rig.Pair(t, rig.Options{})
 	alice.Call(&op.Close{Channel: alice.Alias})
 	w.Advance(time.Second)
-	alice.Blind()
+	alice.Unsync()
 	w.Mine(1)
 	alice.Wire.Cut()
 	w.Mine(120)

@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"harborlane.example/spliced/internal/groups/group"
+	"harborlane.example/spliced/internal/contract/group"
 )
 
 // Once blocks pass by the hundred, a fault can rightly cost a channel or a payment. This file notes
@@ -73,7 +73,9 @@ func (n *node) checkLeaders() {
 		sighted := func(m *machine) bool { return m.life != nil && m.server.ailment == well }
 		for index := range n.groups() {
 			// A group with no slots asks for no block, so a server that gives none hides nothing from it.
-			idle := index != group.Control && len(n.slots.Slots(index)) == 0
+			// Once it has some, its leader gets as long to find that out as a new leader does.
+			filledAt, filled := n.splits.filledAt[index]
+			idle := index != group.Control && len(n.slots.Slots(index)) == 0 || filled && !n.starved(filledAt, n.now)
 			served := func(m *machine) bool { return sighted(m) || idle && m.server.ailment == pruned }
 			if slices.ContainsFunc(n.machines, sighted) && !n.groupLed(index, served) {
 				n.fail("a blind machine still leads one of the hub's groups")
@@ -135,11 +137,11 @@ func (n *node) shaken() bool {
 
 // disabled reports whether one of the node's groups has no leader that runs and sees the chain.
 func (n *node) disabled() bool {
-	return !n.led(func(m *machine) bool { return n.now >= m.frozen && m.server.ailment == well })
+	return n.lacksVault() || !n.led(func(m *machine) bool { return n.now >= m.frozen && m.server.ailment == well })
 }
 
 func (n *node) cutFromHub() bool {
-	return n.now < n.offline || slices.ContainsFunc(n.conns, func(c *conn) bool {
+	return n.now < n.offline || n.lacksVault() || slices.ContainsFunc(n.conns, func(c *conn) bool {
 		return c.joins(n) && (c.severed && !c.abandoned || max(c.ends[0].busy, c.ends[1].busy) > n.now+time.Second/2)
 	})
 }
@@ -163,11 +165,16 @@ func (l *life) knownBlind(from time.Duration) bool {
 		return known+15*time.Second < from
 	case pruned:
 		// A new leader starts from where the last one had read to, and misses nothing until the next block.
-		starved := l.chain.Tip().Height
-		for l.minedAt[starved-1] > max(known, l.promoted) {
-			starved--
-		}
-		return l.minedAt[starved] > max(known, l.promoted) && l.minedAt[starved]+15*time.Second < from
+		return l.starved(max(known, l.promoted), from)
 	}
 	return known < from && l.minedAt[l.serverHeight()]+l.watch.lookout.MaxTipAge+2*l.blockGap < from
+}
+
+// starved reports whether a reader that has got no block since one time had to know by another that its server gives none.
+func (w *world) starved(since, by time.Duration) bool {
+	first := w.chain.Tip().Height
+	for w.minedAt[first-1] > since {
+		first--
+	}
+	return w.minedAt[first] > since && w.minedAt[first]+15*time.Second < by
 }

@@ -3,14 +3,15 @@ package sim
 import (
 	"slices"
 
-	lnchannel "harborlane.example/spliced/internal/channel"
-	"harborlane.example/spliced/internal/channel/base"
+	"harborlane.example/spliced/internal/base/ln"
 	"harborlane.example/spliced/internal/cluster/replica/core"
 	"harborlane.example/spliced/internal/cluster/store"
-	"harborlane.example/spliced/internal/groups/group"
-	"harborlane.example/spliced/internal/groups/slot"
-	"harborlane.example/spliced/internal/ln"
-	"harborlane.example/spliced/internal/recovery"
+	"harborlane.example/spliced/internal/contract/group"
+	"harborlane.example/spliced/internal/contract/op"
+	"harborlane.example/spliced/internal/contract/slot"
+	"harborlane.example/spliced/internal/money/recovery"
+	lnchannel "harborlane.example/spliced/internal/protocol/channel"
+	"harborlane.example/spliced/internal/protocol/channel/base"
 )
 
 // position names an entry of a group's log.
@@ -42,6 +43,14 @@ func newHistory(n *node) *history {
 	return &history{node: n, entries: map[position]entry{{}: {sidelined: core.Nobody}}, reached: map[uint64]*[3]uint64{}}
 }
 
+// history returns the one that the machine's writes count toward. Those of a superseded device count toward none.
+func (m *machine) history(index group.Index) *history {
+	if m.superseded {
+		return newHistory(m.node)
+	}
+	return m.histories[index]
+}
+
 func (h *history) proposed(change *core.Change) {
 	at := position{change.After.Term, change.After.Index}
 	for _, e := range change.Entries {
@@ -69,19 +78,23 @@ func (h *history) flushed(machine int, change *core.Change) {
 // readDisks brings the histories of the groups that lead here up to date.
 func (l *life) readDisks() {
 	for index, h := range l.histories {
-		if l.alive() && !l.amnesiac && l.leads(group.Index(index)) {
+		if l.alive() && !l.amnesiac && !l.superseded && l.leads(group.Index(index)) {
 			h.advance(l.terms[group.Index(index)])
 		}
 	}
+}
+
+// majority returns the last entry of a term that a majority of disks have flushed, given how far each has.
+func (h *history) majority(term uint64, reached [3]uint64) position {
+	slices.Sort(reached[:])
+	return position{term, reached[len(reached)-1-len(h.machines)/2]}
 }
 
 func (h *history) advance(term uint64) {
 	if h.reached[term] == nil {
 		return
 	}
-	reached := *h.reached[term]
-	slices.Sort(reached[:])
-	at := position{term, reached[len(reached)-1-len(h.machines)/2]}
+	at := h.majority(term, *h.reached[term])
 	var fresh []position
 	for ; at.index > h.at.index; at = h.entries[at].before {
 		fresh = append(fresh, at)
@@ -115,16 +128,20 @@ func (h *history) apply(record []byte) {
 	}
 	var changed []ln.ShortID
 	owned, adopted := h.followOwnership(record)
-	h.must(store.EachWrite(record, func(key, _ []byte) {
+	h.must(store.EachWrite(record, func(key, value []byte) {
+		h.checkNoLostChannel(key, value)
 		if alias, ok := lnchannel.AliasOfKey(key); ok && !slices.Contains(changed, alias) {
 			changed = append(changed, alias)
 		}
 	}))
 	for _, alias := range append(where(changed, owned), adopted...) {
-		draft := store.NewDraft(&h.state)
-		stored := lnchannel.Inspect(&lnchannel.Env{
-			Node: base.Node{Store: draft, Curve: h.curve, Ring: h.ring, Txs: base.LoadTxWatcher(draft), Coordinator: h.node == h.hub, Height: h.chain.Tip().Height, Trust: &recovery.Trust{}},
-		}, alias)
-		h.checkStored(alias, stored)
+		h.checkStored(alias, h.inspect(store.NewDraft(&h.state), alias))
 	}
+}
+
+// inspect returns what a start on some rows would hold for a channel.
+func (n *node) inspect(rows group.Store, alias ln.ShortID) *op.Commitments {
+	return lnchannel.Inspect(&lnchannel.Env{
+		Node: base.Node{Store: rows, Curve: n.curve, Ring: n.ring, Txs: base.LoadTxWatcher(rows), Coordinator: n == n.hub, Height: n.chain.Tip().Height, Trust: &recovery.Trust{}},
+	}, alias)
 }

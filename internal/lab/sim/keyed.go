@@ -3,8 +3,8 @@ package sim
 import (
 	"time"
 
-	"harborlane.example/spliced/internal/groups/refusal"
-	"harborlane.example/spliced/internal/op"
+	"harborlane.example/spliced/internal/contract/op"
+	"harborlane.example/spliced/internal/groupkit/refusal"
 )
 
 // steadyClock is a monotonic one, which does not jump as the machines' own do.
@@ -21,7 +21,13 @@ func (p *payment) call(c *refusal.Call, done func(any)) {
 	payer.call(to, c.Next(payer.steadyClock()), func(answer any) {
 		answer = c.Take(answer, payer.steadyClock())
 		if err, refused := answer.(*op.Error); refused && err.Code.Retryable() {
-			payer.call(to, &op.GetPayment{Hash: p.order.Hash}, done)
+			payer.call(to, &op.GetPayment{Hash: p.order.Hash}, func(answer any) {
+				if _, missing := answer.(*op.Error); missing && payer.tenant != nil { // It was refused for want of the vault, or of the hub's word.
+					payer.after(time.Second, func() { p.call(p.arrive(), done) })
+				} else {
+					done(answer)
+				}
+			})
 		} else if answer == nil {
 			p.call(c, done)
 		} else {

@@ -7,7 +7,7 @@ import (
 
 	"github.com/btcsuite/btcd/wire/v2"
 
-	"harborlane.example/spliced/internal/ln"
+	"harborlane.example/spliced/internal/base/ln"
 )
 
 // leftover is an unspent output of a close, or of one of its HTLC transactions.
@@ -65,14 +65,14 @@ func (c *channel) leftIn(tx *wire.MsgTx, htlcs []update) (all []leftover) {
 func (l leftover) excuse() excuse {
 	hub, peer := l.hub, l.endOf(l.hub).other().node
 	switch {
-	case l.amount < 2*l.chain.FeeRate().Fee(claimWeight):
+	case l.amount < 2*l.chain.FeeRate().Fee(l.claimWeight()):
 		return tooSmall
 	case l.fundedLate() && l.amount == l.proposal.Push.Sat():
 		return "its channel was funded too late"
 	case hub.amnesiac && peer.amnesiac:
 		return "operator-11, both ends have lost their disks"
 	case l.unfindable():
-		return "stale-1, a seed alone cannot find its own commitment unless the peer keeps a backup"
+		return "seeds-138280883, a node cannot find its own commitment of a forgotten channel unless the peer keeps a backup"
 	case !l.isHTLC || l.sound():
 		return inexcusable
 	case peer.standard:
@@ -81,9 +81,23 @@ func (l leftover) excuse() excuse {
 	return inexcusable
 }
 
-// unfindable reports whether the node that closed the channel has only its seed left, and no backup with its peer.
+// unfindable reports whether the node that closed the channel has forgotten it since, and has no backup with its peer.
 func (c *channel) unfindable() bool {
 	_, tx := c.current()
 	owner := c.ownerOf(tx)
-	return owner != nil && owner.node.birth > 0 && c.endOf(c.hub).other().node.standard
+	return owner != nil && owner.forgotten && !c.hasPeerStorage()
+}
+
+func (c *channel) hasPeerStorage() bool { return !c.endOf(c.hub).other().node.standard }
+
+// hidden reports whether a node cannot find the commitment that has closed a channel which it has forgotten. With no
+// backup from its peer, it knows one only by the output that pays its balance in the peer's commitment.
+func (e *end) hidden() bool {
+	f, tx := e.current()
+	owner := e.ownerOf(tx)
+	if owner == nil || !e.forgotten || e.hasPeerStorage() {
+		return false
+	}
+	_, balance := e.outputs(owner.contents[owner.numbers[tx.TxHash()]].sheet(f.balances, e.proposal.FeeRate), e.side)
+	return e.node.birth > 0 && (owner == e || balance == 0)
 }

@@ -7,7 +7,7 @@ import (
 
 	"github.com/btcsuite/btcd/wire/v2"
 
-	"harborlane.example/spliced/internal/ln"
+	"harborlane.example/spliced/internal/base/ln"
 )
 
 // fate is where the money of a payment went on one channel, by the wire and the chain alone.
@@ -41,6 +41,10 @@ func (l leg) String() string {
 
 func (l leg) payee() *end { return l.payer.other() }
 
+// lostOnChain reports whether a mined commitment held the HTLC, and its payee can no longer have it. That overrules a
+// later commitment which settled it, since one can be signed and never arrive.
+func (l leg) lostOnChain() bool { return l.closedAt > 0 && (l.fate == returned || l.fate == burnt) }
+
 // deadline is the last block in which only the payee can spend it.
 func (l leg) deadline() int32 {
 	if l.payer.windowed() && l.closedAt > 0 {
@@ -63,6 +67,8 @@ func (e *end) legOf(hash ln.Hash) leg {
 	s, owner := e.sheet(), e.ownerOf(tx)
 	if owner != nil {
 		s = owner.contents[owner.numbers[tx.TxHash()]].sheet(f.balances, e.proposal.FeeRate)
+	} else if mined, found := l.followUnknown(tx); found {
+		return mined
 	}
 	same := func(u update) bool { return u.hash == hash }
 	if i := slices.IndexFunc(s.paid[e.side], same); i >= 0 {
@@ -79,6 +85,17 @@ func (e *end) legOf(hash ln.Hash) leg {
 		l.follow(tx)
 	}
 	return l
+}
+
+// followUnknown is for a commitment of a restored node, whose disk the simulator no longer reads. It may hold an HTLC
+// that was settled on the wire, and only the spend of that output tells.
+func (l leg) followUnknown(tx *wire.MsgTx) (mined leg, found bool) {
+	if tx == nil || !isCommitment(tx) || l.amount == 0 {
+		return l, false
+	}
+	l.closedAt = l.payer.heightOf(tx)
+	l.follow(tx)
+	return l, l.spentAt != 0
 }
 
 // follow finds what became of the HTLC's output in a mined commitment.

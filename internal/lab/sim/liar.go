@@ -6,11 +6,11 @@ import (
 
 	"github.com/btcsuite/btcd/wire/v2"
 
-	"harborlane.example/spliced/internal/bolt3"
-	"harborlane.example/spliced/internal/curve"
-	"harborlane.example/spliced/internal/ln"
-	"harborlane.example/spliced/internal/lnwire"
-	"harborlane.example/spliced/internal/wallet"
+	"harborlane.example/spliced/internal/base/ln"
+	"harborlane.example/spliced/internal/bolt/bolt3"
+	"harborlane.example/spliced/internal/bolt/lnwire"
+	"harborlane.example/spliced/internal/crypto/curve"
+	"harborlane.example/spliced/internal/protocol/wallet"
 )
 
 // corrupt turns a peer, or the hub, into a liar for the rest of the storm.

@@ -5,11 +5,11 @@ import (
 	"slices"
 	"time"
 
+	"harborlane.example/spliced/internal/base/ln"
+	"harborlane.example/spliced/internal/bolt/lnwire"
 	"harborlane.example/spliced/internal/cluster/replica/core"
-	"harborlane.example/spliced/internal/groups/group"
-	"harborlane.example/spliced/internal/ln"
-	"harborlane.example/spliced/internal/lnwire"
-	"harborlane.example/spliced/internal/peer"
+	"harborlane.example/spliced/internal/contract/group"
+	"harborlane.example/spliced/internal/network/peer"
 )
 
 // conn is a connection between a peer and one of the hub's machines.
@@ -22,6 +22,8 @@ type conn struct {
 	since     time.Duration
 	// proposals holds each open_channel until its funding is known.
 	proposals map[ln.ChannelID]*lnwire.OpenChannel
+	// reserves has what each proposal's accepter has asked its opener to keep.
+	reserves map[ln.ChannelID]ln.Sat
 }
 
 func (c *conn) joins(n *node) bool { return c.ends[0].node == n || c.ends[1].node == n }
@@ -35,6 +37,8 @@ type link struct {
 	shard group.Index
 	// closed stops its writes, and down says that its shard has been told.
 	closed, down bool
+	// mute says that nothing more that it sends arrives.
+	mute bool
 	// busy is when the last thing sent will arrive. Nothing overtakes it.
 	busy time.Duration
 	// heard is when anything last came, and probed says that the shard wants to know of the next thing.
@@ -49,25 +53,27 @@ type link struct {
 func (k *link) Peer() ln.NodeID { return k.other.ring.NodeID() }
 
 func (k *link) Init() *lnwire.Init {
-	init := &lnwire.Init{Features: lnwire.Offered(), Coordinator: k.other.node == k.hub}
+	init := &lnwire.Init{Features: lnwire.Offered(), Coordinator: k.other.node == k.hub, Version: lnwire.OurVersion}
 	if k.network != nil && init.Coordinator {
 		init.Trampoline = trampolinePrice
 	}
 	switch {
 	case k.standard || k.other.standard:
 		init.Features = lnwire.Features(nil).Offer(lnwire.LargeChannels, lnwire.Anchors, lnwire.Quiesce, lnwire.ScidAlias, lnwire.Splice)
-	case k.plain || k.other.plain:
+	case k.plain || k.other.plain, k.thief && (k.downgraded || k.other.downgraded):
 		init.Features = init.Features.Without(lnwire.ClaimWindow)
-	case k.thief && (k.downgraded || k.other.downgraded):
-		init.Features, init.Version = init.Features.Without(lnwire.ClaimWindow), lnwire.OurVersion
-	default:
-		init.Version = lnwire.OurVersion
 	}
 	if !k.corner.arrivals {
 		init.Features = init.Features.Without(lnwire.SpliceOnArrival)
 	}
+	if !k.corner.policies { // The other corners have the phones of 0.5.0 in this.
+		init.Features = init.Features.Without(lnwire.QueuedPushes).Without(lnwire.SmallReserve)
+	}
 	if !k.conn.offersFixedKeys() {
 		init.Features = init.Features.Without(lnwire.FixedKeys)
+	}
+	if !k.conn.offersTowerKeys() {
+		init.Features = init.Features.Without(lnwire.TowerKeys)
 	}
 	return init
 }
@@ -76,7 +82,7 @@ func (k *link) Init() *lnwire.Init {
 func (k *link) Send(messages ...lnwire.Message) {
 	var batch [][]byte
 	for _, m := range messages {
-		if k.closed || !k.alive() {
+		if k.closed || !k.alive() || k.uplinkFailed(m) {
 			break
 		}
 		data := lnwire.Encode(nil, m)
@@ -258,11 +264,11 @@ func (l *life) dial(to *node) bool {
 	m := pick(l.world, where(to.machines, func(m *machine) bool {
 		return m.life != nil && m.life.leads(to.shardOfPeer(l.node)) && l.now >= max(m.frozen, l.cutOff)
 	})...)
-	if m == nil || l.now < max(m.cutOff, l.offline) {
+	if m == nil || l.now < max(m.cutOff, l.offline) || !l.mayDial() {
 		return false
 	}
 	l.say(l, "connects to %v", m)
-	c := &conn{since: l.now, proposals: map[ln.ChannelID]*lnwire.OpenChannel{}}
+	c := &conn{since: l.now, proposals: map[ln.ChannelID]*lnwire.OpenChannel{}, reserves: map[ln.ChannelID]ln.Sat{}}
 	c.ends = [2]*link{{life: l, conn: c}, {life: m.life, conn: c}}
 	c.ends[0].other, c.ends[1].other = c.ends[1], c.ends[0]
 	l.conns = append(l.conns, c)

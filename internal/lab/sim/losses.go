@@ -3,11 +3,11 @@ package sim
 import (
 	"cmp"
 
-	"harborlane.example/spliced/internal/ledger"
-	"harborlane.example/spliced/internal/ln"
+	"harborlane.example/spliced/internal/base/ln"
+	"harborlane.example/spliced/internal/money/ledger"
 )
 
-// mostUnclaimed is the limit of docs/exposure.md on what one channel's payments that are not worth claiming can cost.
+// mostUnclaimed is the limit of docs/internals/exposure.md on what one channel's payments that are not worth claiming can cost.
 const mostUnclaimed ln.Sat = 100_000
 
 // checkLosses judges the forwards that the hub paid for and did not collect. Every one needs an excuse and is a
@@ -29,6 +29,9 @@ func (w *world) checkLosses() {
 			why = cmp.Or(why, staleExcuse(in, out))
 		}
 		if why == inexcusable {
+			why = emptyWalletExcuse(in, out)
+		}
+		if why == inexcusable {
 			w.fail("%v was paid by the hub, which was running: it got %v, and gave %v", p, in, out)
 		}
 		w.say(w.hub, "LOST %v, %v for %v: %s", p, in, out, why)
@@ -38,7 +41,7 @@ func (w *world) checkLosses() {
 		}
 		// The limit goes by the market when each payment was taken.
 		takenAsSmall := w.hub.estimated[p.height].low.Fee(claimWeight) > out.amount.Sat()/2
-		if why == wasAway || why == heldUp || w.hub.amnesiac || !takenAsSmall && countBlocks(p.height, in.deadline(), w.hub.spiked) > 0 {
+		if why == wasAway || why == heldUp || why == reserveRanOut || w.hub.amnesiac || !takenAsSmall && countBlocks(p.height, in.deadline(), w.hub.spiked) > 0 {
 			continue
 		}
 		c := p.from.channel

@@ -3,7 +3,7 @@ package sim
 import (
 	"time"
 
-	"harborlane.example/spliced/internal/ln"
+	"harborlane.example/spliced/internal/base/ln"
 )
 
 // forgetForwards has one phone's shard forget a preimage for that phone and an offer to it, after their senders have dropped

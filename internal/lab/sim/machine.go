@@ -8,10 +8,11 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"harborlane.example/spliced/internal/base/ln"
 	"harborlane.example/spliced/internal/cluster/replica/core"
 	"harborlane.example/spliced/internal/cluster/store"
-	"harborlane.example/spliced/internal/groups/group"
-	"harborlane.example/spliced/internal/ln"
+	"harborlane.example/spliced/internal/contract/group"
+	"harborlane.example/spliced/internal/keeper/shipping"
 )
 
 // disk is what outlasts a crash: the flushed log, and the checkpoints in the real store.
@@ -19,6 +20,8 @@ type disk struct {
 	log     [][]byte
 	fs      *vfs.MemFS
 	founder bool
+	// channels are those that a copy has stored.
+	channels []*end
 }
 
 // machine is one of a node's computers.
@@ -51,9 +54,19 @@ type machine struct {
 	// replaced says that its disk has been wiped or rolled back, until then too.
 	replaced bool
 	started  time.Duration
+
+	// claim is a phone's at its vault. One that is superseded is no longer among its node's machines, and one that is retired never runs again.
+	claim               shipping.Claim
+	superseded, retired bool
+	supersededAt        time.Duration
+	// vaultless keeps this device alone from the vault.
+	vaultless bool
 }
 
 func (m *machine) String() string {
+	if m.superseded {
+		return m.name + "/old"
+	}
 	if len(m.machines) == 1 {
 		return m.name
 	}
@@ -86,13 +99,17 @@ func (m *machine) takeBackup() { m.backup = m.copyDisk() }
 
 func (m *machine) copyDisk() *disk {
 	m.must(m.db.Sync())
-	return &disk{log: slices.Clip(m.disk.log), fs: m.disk.fs.CrashClone(vfs.CrashCloneCfg{}), founder: m.disk.founder}
+	return &disk{
+		log: slices.Clip(m.disk.log), fs: m.disk.fs.CrashClone(vfs.CrashCloneCfg{}), founder: m.disk.founder,
+		channels: where(m.allEnds(), func(e *end) bool { return e.stored != nil }),
+	}
 }
 
 // life is one run of a machine's process. It is its Core's Outside.
 type life struct {
 	*machine
 	core    *core.Core
+	shipper *shipping.Shipper // nil without a vault
 	leaders map[group.Index]int
 	// promoted is when it last began to lead a group.
 	promoted time.Duration
@@ -130,7 +147,7 @@ type write struct {
 func (l *life) alive() bool { return l.life == l }
 
 func (m *machine) start() {
-	if m.life != nil {
+	if m.life != nil || m.superseded && m.now < m.downUntil {
 		return
 	}
 	if m.server.silent() || m.now < m.downUntil {
@@ -148,7 +165,7 @@ func (m *machine) start() {
 	}
 	l.core = core.New(core.Config{
 		Self: m.number, Machines: len(m.machines), Founder: m.disk.founder, Copied: m.copied, Stale: m.stale, Seed: m.secret(),
-		Threads:     1 + m.number,
+		Threads: 1 + m.number, SquashBytes: m.number * (16 << 10),
 		RetainBytes: pick(m.world, 4<<10, 1<<20), DB: m.db, Outside: l, Log: slog.New(logger{l}),
 	})
 	m.life, m.sidelined, m.started, m.hindered.stirred = l, false, m.now, m.now
@@ -159,8 +176,9 @@ func (m *machine) start() {
 		m.must(l.core.Replay(change))
 	}
 	for index := range m.groups() {
-		l.core.Add(core.GroupID{Index: index}, l.app(index))
+		l.core.Add(core.GroupID{Index: index}, l.vaulted(l.app(index)))
 	}
+	l.watchForBreaches()
 	l.wakeAt(m.now)
 	l.later(m.around(checkpointEvery), l.checkpoint)
 }
@@ -253,7 +271,7 @@ func (l *life) Append(records [][]byte, flushed func()) {
 		change, err := core.DecodeChange(record)
 		l.must(err)
 		l.terms[change.Index] = change.Term
-		l.histories[change.Index].proposed(change)
+		l.history(change.Index).proposed(change)
 		l.network.noteRecord(l, change)
 		l.noteMoveRecord(change)
 		w.changes = append(w.changes, change)
@@ -289,7 +307,7 @@ func (l *life) persist(writes []write) {
 	for _, w := range writes {
 		l.disk.log = append(l.disk.log, w.records...)
 		for _, change := range w.changes {
-			l.histories[change.Index].flushed(l.number, change)
+			l.history(change.Index).flushed(l.number, change)
 		}
 	}
 }
@@ -301,11 +319,11 @@ func (l *life) Background(job func() error) {
 		l.flushLog()
 		l.must(l.jobs[0]())
 		l.jobs = l.jobs[1:]
-		for index, h := range l.histories {
+		for index := range l.groups() {
 			if _, mark := l.db.Group(uint64(index)); mark != nil {
 				change, err := core.DecodeChange(mark)
 				l.must(err)
-				h.flushed(l.number, change)
+				l.history(index).flushed(l.number, change)
 			}
 		}
 	})

@@ -6,9 +6,9 @@ import (
 
 	"github.com/btcsuite/btcd/wire/v2"
 
+	"harborlane.example/spliced/internal/base/ln"
+	"harborlane.example/spliced/internal/contract/op"
 	"harborlane.example/spliced/internal/lab/simchain"
-	"harborlane.example/spliced/internal/ln"
-	"harborlane.example/spliced/internal/op"
 )
 
 // checkBalances holds a channel at rest against its transcript to the millisatoshi, and each splice in
@@ -84,7 +84,7 @@ func (w *world) countMoney() {
 		amount := p.order.Amount
 		if p.sent {
 			due[p.from.node] -= amount
-			if len(p.order.Hints) > 0 && p.purchase == nil {
+			if len(p.order.Hints) > 0 && (p.purchase == nil || p.purchase.standing) {
 				due[p.from.node] -= w.policy.Fee(amount)
 			}
 		}

@@ -3,7 +3,7 @@ package sim
 import (
 	"time"
 
-	"harborlane.example/spliced/internal/lnwire"
+	"harborlane.example/spliced/internal/bolt/lnwire"
 )
 
 // From BOLT 2, in blocks before an HTLC expires: whoever has its preimage goes on chain at claimAhead,
@@ -42,6 +42,8 @@ func (e *end) checkNeed() {
 	switch {
 	case !due && e.rise().unsignedCannotWait() && recent(max(e.other().node.hindered.own, phone.hindered.link)), !due && e.rise().waitedEnough(e.expensiveFor):
 		e.count("closes ahead of a rise")
+	case !due && e.mayCloseEarly() && recent(max(e.other().node.hindered.own, phone.hindered.link)):
+		e.count("early closes for large plain HTLCs")
 	case !due:
 		e.fail("%v is force-closing, and nobody asked for that: %s", e, e.stored.Channel.CloseReason)
 	case late || recent(max(e.other().node.hindered.own, phone.hindered.link)) || pressing && (recent(n.hindered.own) || n.missed(tip-2, tip) > 0):

@@ -5,13 +5,14 @@ import (
 	"slices"
 	"time"
 
-	"harborlane.example/spliced/internal/groups/group"
+	"harborlane.example/spliced/internal/base/format"
+	"harborlane.example/spliced/internal/base/ln"
+	"harborlane.example/spliced/internal/contract/group"
+	"harborlane.example/spliced/internal/contract/op"
 	"harborlane.example/spliced/internal/groups/shard"
-	"harborlane.example/spliced/internal/htlcswitch"
-	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/network/named"
 	"harborlane.example/spliced/internal/network/route"
-	"harborlane.example/spliced/internal/op"
+	"harborlane.example/spliced/internal/protocol/switchkit"
 )
 
 // network is the run of the corner "trampoline". Phones and the hub pay a far node, in parts, through two routing peers:
@@ -145,7 +146,8 @@ func (w *network) pay(from *node, amount ln.Msat, intent intent) *outsidePayment
 func (w *network) payTo(from, to *node, amount ln.Msat, intent intent, hints [][]ln.Hop) *outsidePayment {
 	p := &outsidePayment{from: from, to: to, preimage: w.secret(), intent: intent}
 	p.order = &op.Pay{Key: w.newKey(), Payee: to.ring.NodeID(), Hash: p.preimage.Hash(), Amount: amount, Secret: w.secret(), FinalDelta: 120, MultiPart: hints == nil, Hints: hints}
-	invoice := &op.AddInvoice{Hash: p.order.Hash, Secret: p.order.Secret, Amount: amount, FinalDelta: htlcswitch.MinFinalDelta}
+	p.order.LocalRelay = p.preimage[0]%2 == 0 && format.Has(format.LocalRelays)
+	invoice := &op.AddInvoice{Hash: p.order.Hash, Secret: p.order.Secret, Amount: amount, FinalDelta: switchkit.MinFinalDelta}
 	switch intent {
 	case accept:
 		invoice.Preimage = &p.preimage

@@ -4,14 +4,14 @@ import (
 	"slices"
 	"time"
 
+	"harborlane.example/spliced/internal/base/ln"
+	"harborlane.example/spliced/internal/bolt/lnwire"
 	"harborlane.example/spliced/internal/cluster/replica/core"
 	"harborlane.example/spliced/internal/cluster/store"
-	"harborlane.example/spliced/internal/groups/feed"
-	"harborlane.example/spliced/internal/groups/group"
-	"harborlane.example/spliced/internal/groups/keyspace"
+	"harborlane.example/spliced/internal/contract/group"
+	"harborlane.example/spliced/internal/contract/keyspace"
+	"harborlane.example/spliced/internal/groupkit/feed"
 	"harborlane.example/spliced/internal/groups/shard"
-	"harborlane.example/spliced/internal/ln"
-	"harborlane.example/spliced/internal/lnwire"
 	"harborlane.example/spliced/internal/network/route"
 )
 
@@ -35,6 +35,10 @@ func (l *life) startShard(cfg shard.Config) group.Start {
 type search struct{ *life }
 
 func (s search) Learn(r route.Result) { s.network.graph.Learn(epoch.Add(s.now), r) }
+
+func (s search) Ends(channel ln.ShortID) ([2]ln.NodeID, bool) {
+	return route.Inline{Graph: s.network.graph}.Ends(channel)
+}
 
 func (s search) Find(q *route.Query, done func([]route.Path, error)) {
 	paths, err := s.network.graph.Find(q, epoch.Add(s.now))

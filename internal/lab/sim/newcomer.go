@@ -5,12 +5,12 @@ import (
 	"slices"
 	"time"
 
+	"harborlane.example/spliced/internal/base/ln"
+	"harborlane.example/spliced/internal/bolt/lnwire"
+	"harborlane.example/spliced/internal/bolt/lsps"
 	"harborlane.example/spliced/internal/chain"
-	"harborlane.example/spliced/internal/htlcswitch"
-	"harborlane.example/spliced/internal/ln"
-	"harborlane.example/spliced/internal/lnwire"
-	"harborlane.example/spliced/internal/lsps"
-	"harborlane.example/spliced/internal/op"
+	"harborlane.example/spliced/internal/contract/op"
+	"harborlane.example/spliced/internal/protocol/switchkit"
 )
 
 // terms are the hub's. Its least fee is above any that it charges to forward.
@@ -25,6 +25,8 @@ type purchase struct {
 	// push is what the hub has offered to deliver by a splice, and collected says that it has told the payee that it owes that.
 	push      ln.Msat
 	collected bool
+	// standing says that it names a standing order, so that its payer pays the forwarding fee. tooDear says that the policy does not allow its price.
+	standing, tooDear bool
 	// offeredTo is the end that was offered it as an HTLC before that, if any.
 	offeredTo *end
 }
@@ -83,25 +85,42 @@ func (w *world) payerFor(payee *node, amount ln.Msat) *end {
 
 // orderChannel does what package node does for an invoice that buys a channel.
 func (w *world) orderChannel(payee *node, amount ln.Msat, intent intent, ready func(*payment)) {
+	if w.corner.policies && !w.oneIn(5) {
+		w.invoiceByPolicy(payee, amount, intent, ready)
+		return
+	}
 	payee.call(payee.shardOfPeer(w.hub), &op.OrderChannel{Peer: w.hub.ring.NodeID(), Amount: amount, FeeLimit: amount / 2}, func(answer any) {
-		order, ok := answer.(*op.ChannelOrder)
-		from := w.payerFor(payee, amount)
-		if !ok || from == nil {
-			return
+		if order, ok := answer.(*op.ChannelOrder); ok {
+			invoice := &op.AddInvoice{Amount: amount, OpeningFee: order.Fee, Seller: &order.Peer}
+			w.invoiceFor(payee, amount, intent, order.Hint, &purchase{agreed: order.Fee}, invoice, ready)
 		}
-		p := &payment{from: from, to: w.unbornEnd(payee), preimage: w.secret(), intent: intent, purchase: &purchase{agreed: order.Fee}}
-		p.order = &op.Pay{
-			Key: w.newKey(), Payee: payee.ring.NodeID(), Hash: p.preimage.Hash(), Amount: amount, Secret: w.secret(),
-			FinalDelta: 120, Channel: from.alias, Hints: [][]ln.Hop{{order.Hint}},
+	})
+}
+
+// invoiceFor completes and stores an invoice that names an order, if some phone can pay it.
+func (w *world) invoiceFor(payee *node, amount ln.Msat, intent intent, hint ln.Hop, bought *purchase, invoice *op.AddInvoice, ready func(*payment)) {
+	from := w.payerFor(payee, amount)
+	if from == nil {
+		return
+	}
+	p := &payment{from: from, to: w.unbornEnd(payee), preimage: w.secret(), intent: intent, purchase: bought}
+	p.order = &op.Pay{
+		Key: w.newKey(), Payee: payee.ring.NodeID(), Hash: p.preimage.Hash(), Amount: amount, Secret: w.secret(),
+		FinalDelta: 120, Channel: from.alias, Hints: [][]ln.Hop{{hint}},
+	}
+	w.firstPayments, w.byHash[p.order.Hash] = append(w.firstPayments, p), p
+	invoice.Hash, invoice.Preimage, invoice.Secret, invoice.FinalDelta = p.order.Hash, &p.preimage, p.order.Secret, switchkit.MinFinalDelta
+	switch {
+	case intent == reject && p.preimage[1]%2 == 0:
+		p.intent, invoice.Preimage = holdThenCancel, nil
+	case intent == reject:
+		invoice.Secret = w.secret()
+	}
+	p.askPayee(invoice, func(any) {
+		ready(p)
+		if p.intent == holdThenCancel {
+			p.abandon()
 		}
-		w.firstPayments, w.byHash[p.order.Hash] = append(w.firstPayments, p), p
-		invoice := &op.AddInvoice{
-			Hash: p.order.Hash, Preimage: &p.preimage, Secret: p.order.Secret, Amount: amount, FinalDelta: htlcswitch.MinFinalDelta, OpeningFee: order.Fee, Seller: &order.Peer,
-		}
-		if intent == reject {
-			invoice.Secret = w.secret()
-		}
-		p.askPayee(invoice, func(any) { ready(p) })
 	})
 }
 
@@ -122,6 +141,7 @@ func (e *end) noteFirstPayment(m *lnwire.UpdateAddHTLC) {
 	case m.ExtraFee > p.purchase.agreed || m.Amount+m.ExtraFee != p.order.Amount:
 		e.fail("%v passes on %d msat of %v and keeps %d, where %d was agreed", e, m.Amount, p, m.ExtraFee, p.purchase.agreed)
 	default:
+		e.checkStanding(p, m)
 		p.to, p.purchase.kept = e.other(), m.ExtraFee
 		if !slices.Contains(e.payments, p) {
 			e.payments = append(e.payments, p)
@@ -195,7 +215,7 @@ func (w *world) unconfirmed() string {
 func (w *world) checkPurchases() {
 	for _, n := range where(w.peers(), (*node).sound) {
 		bought := where(w.channels, func(c *channel) bool { return c.zeroConf() && c.funded && c.endOf(n) != nil })
-		if orders := where(w.firstPayments, func(p *payment) bool { return p.to.node == n && p.tries > 0 }); len(bought) > len(orders) {
+		if orders := where(w.firstPayments, func(p *payment) bool { return p.to.node == n && p.deservesChannel() }); len(bought) > len(orders) {
 			w.fail("%v was opened %d channels for %d orders", n, len(bought), len(orders))
 		}
 	}

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"log/slog"
@@ -11,20 +12,20 @@ import (
 	"github.com/btcsuite/btcd/chaincfg/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"harborlane.example/spliced/internal/base/ln"
+	"harborlane.example/spliced/internal/bolt/keys"
 	"harborlane.example/spliced/internal/cluster/replica/core"
+	"harborlane.example/spliced/internal/contract/group"
+	"harborlane.example/spliced/internal/contract/op"
+	"harborlane.example/spliced/internal/contract/slot"
+	"harborlane.example/spliced/internal/groupkit/refusal"
 	"harborlane.example/spliced/internal/groups/control"
-	"harborlane.example/spliced/internal/groups/group"
-	"harborlane.example/spliced/internal/groups/refusal"
 	"harborlane.example/spliced/internal/groups/shard"
-	"harborlane.example/spliced/internal/groups/slot"
-	"harborlane.example/spliced/internal/keys"
 	"harborlane.example/spliced/internal/lab/owngossip"
-	"harborlane.example/spliced/internal/ln"
+	"harborlane.example/spliced/internal/money/recovery"
+	"harborlane.example/spliced/internal/money/risk"
 	"harborlane.example/spliced/internal/network/named"
-	"harborlane.example/spliced/internal/op"
-	"harborlane.example/spliced/internal/recovery"
-	"harborlane.example/spliced/internal/risk"
-	"harborlane.example/spliced/internal/wallet"
+	"harborlane.example/spliced/internal/protocol/wallet"
 )
 
 // stormPolicy has a short expiry delta, so that a long storm can outlast both HTLCs of a forward. A theft has the default.
@@ -45,11 +46,14 @@ type node struct {
 	histories []*history // by group
 	waiting   []*request // and some that have been answered since
 
+	// tenant is nil unless it has a vault.
+	tenant *tenant
+
 	// swappedIn is what its swap-in addresses have been paid.
 	swappedIn ln.Sat
 	// standard makes it a peer that knows only BOLT 2's splices.
 	standard bool
-	// plain makes it a peer that lacks the claim window and speaks version 1 of our extension, as release 3576d47a does.
+	// plain makes it a peer that lacks the claim window.
 	plain         bool
 	holdFor       time.Duration
 	deadlines     shard.Deadlines
@@ -93,6 +97,8 @@ type node struct {
 	// These are sabotage. A hasty node's disks report a flush before they make it, a trusting one takes its
 	// chain server's word, and an unpushed phone's wakes are never passed on.
 	hasty, trusting, unpushed bool
+	// unguarded is sabotage too: its machines punish nothing without a leader.
+	unguarded bool
 }
 
 func (n *node) String() string { return n.name }
@@ -129,6 +135,9 @@ func (w *world) populate() {
 	// Waiting out a delay is much of a run's cost, and a long storm ends in many.
 	var phones shard.Deadlines
 	switch {
+	case w.corner.towers:
+		phones.Punish = towerDelay
+		w.startTower()
 	case w.oneIn(12) && w.corner.thieves == nobody:
 		phones = shard.PhoneDeadlines
 	case w.long:
@@ -139,11 +148,15 @@ func (w *world) populate() {
 		n.standard, n.latency = i > 1 && w.oneIn(3), pick(w, ms, 10*ms, 30*ms, 90*ms)
 		n.deadlines = phones
 		n.plain = w.oneIn(3)
+		if w.corner.towers || w.corner.refunds { // An older peer has neither.
+			n.standard, n.plain = false, false
+		}
 		if w.has("no-coin") && ((w.long || w.corner.thieves != nobody) && w.oneIn(2) || w.oneIn(8)) {
 			n.coinless, n.anchorReserve = true, 0
 		}
 	}
 	w.drawEstimators()
+	w.openVault()
 	w.drawStrangerLimit()
 	w.castThieves()
 }
@@ -182,7 +195,8 @@ func (l *life) app(index group.Index) group.Start {
 	if index == group.Control {
 		return l.rewindable(control.Start(control.Config{
 			Moves: l.followMoves(), Ring: l.ring, Shards: l.shards, Chain: l.chainSource(!hub), Coordinator: hub, Disk: l.verdict, Strangers: strangers, SettleEvery: l.settleEvery,
-			SettleWait: l.settleWait, MaxMembers: l.maxMembers, AnchorReserve: l.anchorReserve, Pool: l.pool, Clock: l.steadyClock, Birth: l.birth, Observer: l.observe, Log: log,
+			SettleWait: l.settleWait, MaxMembers: l.maxMembers, AnchorReserve: l.anchorReserve, Pool: l.pool, Clock: l.steadyClock, Observer: l.observe, Log: log,
+			Birth: cmp.Or(l.birth, l.firstHeight()), FromSeed: l.birth != 0,
 		}))
 	}
 	return l.startShard(shard.Config{
@@ -190,7 +204,8 @@ func (l *life) app(index group.Index) group.Start {
 		Coordinator: hub, AlwaysOn: l.claimsForeground(), Disk: l.verdict, Strangers: strangers, Named: peers, Policy: l.policy, HoldFor: l.holdFor, Birth: l.birth, Observer: l.observe, Log: log,
 		Crowded: hub && l.has("crowded") && l.ring.NodeID()[4]%2 == 0, // in one run of two
 		Sell:    terms, SettleEvery: l.settleEvery, KeepsReserve: l.anchorReserve > 0, AskHeights: true, Deadlines: l.deadlines, EvictAfter: l.evictAfter(), RenewAfter: l.renewAfter(), Saved: l.checkSaved, Skipped: l.checkSkipped, Clock: l.steadyClock,
-		Admission: l.admission(), Announce: l.checkGossip, Moves: l.followMoves(), Treasury: l.treasuryRules(),
+		FirstHeight: l.firstHeight(), MayBeCopy: l.beganLate(),
+		Admission: l.admission(), Announce: l.checkGossip, Moves: l.followMoves(), Treasury: l.treasuryRules(), Tower: l.towerConfig(), Vault: l.vaultNews(), Descent: l.descent(),
 	})
 }
 
@@ -234,8 +249,15 @@ func (n *node) send(r *request) {
 		if r.done {
 			n.fail("%v answered %T twice", l, r.body)
 		}
+		if n.wantsVault(answer) {
+			l.asked = slices.DeleteFunc(l.asked, func(other *request) bool { return other == r })
+			n.repeat(r)
+			return
+		}
+		l.checkAnswerInVault(r.body, answer)
 		r.done, l.asked = true, slices.DeleteFunc(l.asked, func(other *request) bool { return other == r })
 		n.describe(l, "answers", answer)
+		n.checkNoDoubts(answer)
 		if wrong, ok := answer.(*slot.WrongGroup); ok {
 			n.redirect(r, wrong)
 		} else if r.answer != nil {
@@ -290,7 +312,7 @@ func (l logger) Handle(_ context.Context, r slog.Record) error {
 		return true
 	})
 	l.say(l, "logs: %s", text)
-	if r.Level >= slog.LevelError && l.sound() && !l.dueAlarm(text) && !l.expectsError(text) {
+	if r.Level >= slog.LevelError && l.sound() && !l.superseded && !l.dueAlarm(text) && !l.expectsError(text) {
 		l.fail("%v logged an error: %s", l, text)
 	}
 	return nil
@@ -306,6 +328,10 @@ func (w *world) dueAlarm(text string) bool {
 }
 
 var countedLogs = map[string]string{
+	"the vault answers again": "phones attached again",
+	"the vault has lost entries that it had acknowledged, so the wallet's state is being sent again": "vaults refilled",
+	"another device has taken over this wallet, so this one only watches the chain":                  "devices superseded",
+
 	"leading":                         "elections",
 	"copied a group's state":          "snapshots copied",
 	"settlement released":             "settlement transactions",

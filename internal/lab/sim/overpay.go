@@ -3,8 +3,8 @@ package sim
 import (
 	"slices"
 
+	"harborlane.example/spliced/internal/base/ln"
 	"harborlane.example/spliced/internal/chain"
-	"harborlane.example/spliced/internal/ln"
 )
 
 // checkChildFee is the rule that holding up a close burns none of the money that the claim window protects. A

@@ -3,8 +3,8 @@ package sim
 import (
 	"time"
 
-	"harborlane.example/spliced/internal/ln"
-	"harborlane.example/spliced/internal/lnwire"
+	"harborlane.example/spliced/internal/base/ln"
+	"harborlane.example/spliced/internal/bolt/lnwire"
 )
 
 // payBurst starts payments close together, so that updates cross each other and the splices.

@@ -7,9 +7,9 @@ import (
 
 	"github.com/btcsuite/btcd/address/v2"
 
-	"harborlane.example/spliced/internal/htlcswitch"
-	"harborlane.example/spliced/internal/ln"
-	"harborlane.example/spliced/internal/op"
+	"harborlane.example/spliced/internal/base/ln"
+	"harborlane.example/spliced/internal/contract/op"
+	"harborlane.example/spliced/internal/protocol/switchkit"
 )
 
 // intent is what the payee will do with a payment.
@@ -19,6 +19,8 @@ const (
 	accept intent = iota
 	keysend
 	holdThenSettle
+	// holdForScript leaves the end of the hold to whoever began the payment.
+	holdForScript
 	holdThenCancel
 	reject
 )
@@ -44,6 +46,8 @@ type payment struct {
 	answer *op.Payment
 	// What the two nodes' records say when the run is over.
 	sent, received bool
+	// final says that its payee was told so, and polled that it is asking.
+	final, polled bool
 	// followed says that its money has been followed on the wire and the chain instead.
 	followed bool
 	// formerTo has the payee's other ends that earlier tries were offered to.
@@ -92,10 +96,18 @@ func (p *payment) scriptHash() []byte { return address.Hash160(p.preimage[:]) }
 
 // start pays from one end to another: over one channel, or through the hub over two.
 func (w *world) start(from, to *end, amount ln.Msat, intent intent) {
-	if !w.storming {
-		return
+	if w.storming {
+		w.begin(from, to, amount, intent)
 	}
+}
+
+// begin is start, also outside the storm.
+func (w *world) begin(from, to *end, amount ln.Msat, intent intent) *payment {
 	p := &payment{from: from, to: to, preimage: w.secret(), intent: intent}
+	if intent == keysend && w.corner.seedOnly { // Package node tags each keysend that has a key, and a node from its seed doubts no other.
+		tag := ln.NewKeysendTag(p.preimage, to.node.ring.NodeID())
+		copy(p.preimage[:], tag[:])
+	}
 	// Only in a long storm has an HTLC between honest nodes any reason to expire.
 	finalDelta, hold := uint32(120), 8*time.Second
 	if w.long {
@@ -114,14 +126,20 @@ func (w *world) start(from, to *end, amount ln.Msat, intent intent) {
 	}
 	if to.channel != from.channel {
 		p.order.Hints = [][]ln.Hop{{to.stored.Channel.Hint}}
+		if w.corner.blinded && intent != keysend && w.oneIn(2) {
+			w.blind(p)
+		}
 	}
 	w.payments, w.byHash[p.order.Hash] = append(w.payments, p), p
-	invoice := &op.AddInvoice{Hash: p.order.Hash, Secret: p.order.Secret, Amount: amount, FinalDelta: htlcswitch.MinFinalDelta}
+	invoice := &op.AddInvoice{Hash: p.order.Hash, Secret: p.order.Secret, Amount: amount, FinalDelta: switchkit.MinFinalDelta}
+	if p.trustsHub() {
+		invoice.Seller = new(w.hub.ring.NodeID())
+	}
 	switch p.intent {
 	case keysend:
 		p.order.Keysend = &p.preimage
 		p.send()
-		return
+		return p
 	case accept:
 		invoice.Preimage = &p.preimage
 	case reject:
@@ -132,13 +150,14 @@ func (w *world) start(from, to *end, amount ln.Msat, intent intent) {
 	p.askPayee(invoice, func(any) {
 		p.send()
 		switch {
-		case invoice.Preimage != nil:
+		case invoice.Preimage != nil, intent == holdForScript:
 		case w.corner.thieves != nobody:
 			w.after(holdInTheft, p.endHold)
 		default:
 			w.after(w.upTo(hold), p.endHold)
 		}
 	})
+	return p
 }
 
 func (p *payment) askPayee(request any, answer func(any)) {
@@ -221,7 +240,7 @@ func (p *payment) checkFailure(failure *op.Error) {
 	case failure.Code.Retryable() || failure.Code == op.InsufficientFunds || !usable(p.from) || !usable(p.to):
 	case failure.Code == op.Rejected && p.intent >= holdThenSettle:
 	case failure.Code == op.NoRoute && p.orderSpent():
-	case failure.Code == op.Rejected && p.height+int32(p.order.FinalDelta)-p.from.chain.Tip().Height <= htlcswitch.MinFinalDelta: // it came too late
+	case failure.Code == op.Rejected && p.height+int32(p.order.FinalDelta)-p.from.chain.Tip().Height <= switchkit.MinFinalDelta: // it came too late
 	case len(p.order.Hints) > 0 && p.order.Hints[0][0].Channel == 0: // the payee had no hint to give yet
 	default:
 		p.from.fail("%v failed for good, with no cause: %s: %v", p, failure.Code, failure)
@@ -246,6 +265,7 @@ func (p *payment) checkOutcome() {
 	if invoice != nil {
 		status = invoice.Status
 	}
+	p.checkFinal(status)
 	p.received = status == op.InvoicePaid
 	kept := p.received
 	if status == op.InvoiceReversed {

@@ -5,10 +5,10 @@ import (
 
 	"github.com/btcsuite/btcd/chainhash/v2"
 
+	"harborlane.example/spliced/internal/base/ln"
 	"harborlane.example/spliced/internal/chain/chaintest"
+	"harborlane.example/spliced/internal/contract/op"
 	"harborlane.example/spliced/internal/lab/simchain"
-	"harborlane.example/spliced/internal/ln"
-	"harborlane.example/spliced/internal/op"
 )
 
 // payout is a splice-out to an address that nothing else pays.

@@ -3,8 +3,8 @@ package sim
 import (
 	"time"
 
-	"harborlane.example/spliced/internal/op"
-	"harborlane.example/spliced/internal/recovery"
+	"harborlane.example/spliced/internal/contract/op"
+	"harborlane.example/spliced/internal/money/recovery"
 )
 
 // recoverProved has the operators of restored nodes order a recovery now and then, since a peer's proof can halt one at any time.

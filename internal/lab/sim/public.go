@@ -4,10 +4,10 @@ import (
 	"fmt"
 	"slices"
 
-	"harborlane.example/spliced/internal/ln"
-	"harborlane.example/spliced/internal/lnwire"
+	"harborlane.example/spliced/internal/base/ln"
+	"harborlane.example/spliced/internal/bolt/lnwire"
+	"harborlane.example/spliced/internal/contract/op"
 	"harborlane.example/spliced/internal/network/named"
-	"harborlane.example/spliced/internal/op"
 )
 
 // routes reports whether a peer and the hub are each other's routing peers.

@@ -4,7 +4,7 @@ import (
 	"slices"
 	"strings"
 
-	"harborlane.example/spliced/internal/op"
+	"harborlane.example/spliced/internal/contract/op"
 )
 
 // listedFailures are the reasons that the manual gives for the failure of a splice that was accepted.

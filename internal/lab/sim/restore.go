@@ -7,11 +7,11 @@ import (
 	"github.com/btcsuite/btcd/wire/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"harborlane.example/spliced/internal/bolt/lnwire"
 	"harborlane.example/spliced/internal/cluster/replica/core"
+	"harborlane.example/spliced/internal/contract/op"
 	"harborlane.example/spliced/internal/lab/simchain"
-	"harborlane.example/spliced/internal/lnwire"
-	"harborlane.example/spliced/internal/op"
-	"harborlane.example/spliced/internal/recovery"
+	"harborlane.example/spliced/internal/money/recovery"
 )
 
 // This file restores whole nodes from backups, and holds them to what they can know of that. The freshness mark
@@ -34,7 +34,25 @@ func (n *node) restorePeer() {
 		n.verdict.Rollback++
 		n.turnStale()
 	}
+	n.forgetChannels(m.backup)
 	m.restore("peer")
+}
+
+// forgetChannels marks those that the node loses with a restore from a backup, or from its seed if that is nil.
+func (n *node) forgetChannels(backup *disk) {
+	for _, e := range n.allEnds() {
+		e.forgotten = e.forgotten || backup == nil || !slices.Contains(backup.channels, e)
+	}
+}
+
+// allEnds has the node's ends of all channels, open or not.
+func (n *node) allEnds() (ends []*end) {
+	for _, c := range n.channels {
+		if e := c.endOf(n); e != nil {
+			ends = append(ends, e)
+		}
+	}
+	return ends
 }
 
 // rollBackHub restores all of the hub's machines from backups, with their freshness marks left in place. The operator
@@ -76,6 +94,7 @@ func (w *world) backUpAndRollBack() {
 			} else {
 				m.backup, m.copied, m.stale = backups[i], true, true
 			}
+			hub.forgetChannels(m.backup)
 			m.restore("hub")
 		}
 		w.keepPeersAway()
@@ -143,10 +162,8 @@ func (n *node) move() {
 func (n *node) moved() bool { return n.evidence == recovery.Suspect && !n.amnesiac }
 
 func (n *node) turnStale() {
-	for _, c := range n.channels {
-		if e := c.endOf(n); e != nil {
-			e.stale, e.frozenBefore = true, e.status() == op.ChannelForceClosing || e.stored == nil
-		}
+	for _, e := range n.allEnds() {
+		e.stale, e.frozenBefore = true, e.status() == op.ChannelForceClosing || e.stored == nil
 	}
 	n.halted, n.staleSince = true, n.chain.Tip().Height
 	for _, p := range n.payments[max(0, len(n.payments)-40):] {
@@ -179,7 +196,8 @@ func (p *payment) checkStaleAnswers(n *node) {
 			repeated := p.intent == keysend && !n.halted && a.Created.After(epoch.Add(asked+n.machines[0].skew))
 			denies = a.Status == op.PaymentFailed && p.from.paid(p.order.Hash) && !repeated
 		case *op.Invoice:
-			denies = a.Status != op.InvoicePaid && a.Status != op.InvoiceUnknown && p.to.proposal != nil && p.to.other().paid(p.order.Hash)
+			denies = a.Status != op.InvoicePaid && a.Status != op.InvoiceUnknown && p.to.proposal != nil && p.to.other().paid(p.order.Hash) &&
+				(a.Status != op.InvoiceReversed || !p.to.other().legOf(p.order.Hash).lostOnChain())
 		case *op.Error:
 			denies = a.Code == op.NotFound && n.halted
 		}

@@ -5,8 +5,8 @@ import (
 	"time"
 
 	"harborlane.example/spliced/internal/cluster/store"
-	"harborlane.example/spliced/internal/groups/group"
-	"harborlane.example/spliced/internal/recovery"
+	"harborlane.example/spliced/internal/contract/group"
+	"harborlane.example/spliced/internal/money/recovery"
 )
 
 // This file takes one of the hub's groups back while the others keep what they have, as an override can.

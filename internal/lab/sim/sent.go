@@ -7,9 +7,9 @@ import (
 	"github.com/btcsuite/btcd/chainhash/v2"
 	"github.com/btcsuite/btcd/wire/v2"
 
+	"harborlane.example/spliced/internal/bolt/lnwire"
 	"harborlane.example/spliced/internal/chain"
-	"harborlane.example/spliced/internal/lnwire"
-	"harborlane.example/spliced/internal/op"
+	"harborlane.example/spliced/internal/contract/op"
 )
 
 // endFor returns this node's end of the channel that a message names, or nil.
@@ -28,6 +28,8 @@ func (k *link) checkSent(message lnwire.Message) {
 	switch m := message.(type) {
 	case *lnwire.OpenChannel:
 		k.conn.proposals[m.ID] = m
+	case *lnwire.AcceptChannel:
+		k.conn.reserves[m.ID] = m.Reserve
 	case *lnwire.FundingCreated:
 		c := k.addChannel(k.conn.proposals[m.ID], wire.OutPoint{Hash: m.TxID, Index: uint32(m.Index)})
 		k.talk(c).resumed, k.other.talk(c).resumed = true, true
@@ -49,6 +51,7 @@ func (k *link) checkSent(message lnwire.Message) {
 	k.transcribe(e, message)
 	e.noteCoins(message)
 	e.checkStaleMessage(message)
+	k.checkMessageInVault(e, message)
 	if message.Type() == lnwire.TypeRevokeAndAck {
 		k.told[e] = word{revokedSince: true}
 	}
@@ -62,6 +65,8 @@ func (k *link) checkSent(message lnwire.Message) {
 		k.checkOffer(e, &m.UpdateAddHTLC)
 	case *lnwire.UpdateFulfillHTLC:
 		k.checkClaim(m)
+	case *lnwire.PreimageNotice:
+		k.checkNotice(e, m)
 	case *lnwire.RollCall:
 		e.checkSale(m)
 	case *lnwire.FundingSigned:
@@ -102,6 +107,8 @@ func (k *link) noteReceived(message lnwire.Message) {
 		e.heard[m.TxID] = true
 	case *lnwire.RevokeAndAck:
 		e.secrets = e.other().revoked
+	case *lnwire.UpdateFulfillHTLC:
+		e.paidOffers = append(e.paidOffers, m.HTLC)
 	case *lnwire.ChannelReset:
 		k.talk(e.channel).noteReset()
 	case *lnwire.ChannelReestablish:
@@ -122,6 +129,7 @@ func (e *end) checkSigned(id chainhash.Hash) {
 	case !e.held[f]:
 		e.fail("%v let a signature for %v go before it had stored a commitment on it", e, id)
 	case f != e.first || e.funded:
+		e.signedFor = append(e.signedFor, f)
 		e.owe(f)
 		e.checkOwed()
 	}
@@ -175,7 +183,7 @@ const maxPause = 2 * time.Second
 
 // observe is the node's op.Observer.
 func (l *life) observe(event any) {
-	if !l.alive() {
+	if !l.alive() || l.superseded {
 		return
 	}
 	switch e := event.(type) {

@@ -8,9 +8,9 @@ import (
 
 	"github.com/btcsuite/btcd/wire/v2"
 
+	"harborlane.example/spliced/internal/base/ln"
 	"harborlane.example/spliced/internal/chain"
 	"harborlane.example/spliced/internal/cluster/replica/core"
-	"harborlane.example/spliced/internal/ln"
 )
 
 // ailment is what is wrong with a chain server.
@@ -118,7 +118,7 @@ func (l *life) beat() {
 	lookout := l.watch.lookout
 	lookout.Beat(l.clock())
 	l.retryParked()
-	for _, other := range l.machines {
+	for _, other := range where(l.machines, func(*machine) bool { return !l.superseded }) {
 		reached := other != l.machine && l.now >= max(l.mesh.cut[other.number][l.number], l.cutOff, other.cutOff, other.frozen)
 		if reached && other.life != nil {
 			lookout.Witness(l.clock(), other.String(), other.life.watch.tip.Height)
@@ -139,7 +139,7 @@ func (l *life) beat() {
 			l.Resume(core.Do(func(c *core.Core) { c.SetReach(other.number, reach) }))
 		}
 	}
-	if unfit := lookout.Sight(l.clock()).Blind != ""; unfit != l.unfit {
+	if unfit := lookout.Sight(l.clock()).ChainUnsynced != ""; unfit != l.unfit {
 		l.unfit = unfit
 		l.say(l, "is blind: %t %s", unfit, lookout.Sight(l.clock()).Reason)
 		l.Resume(core.Do(func(c *core.Core) { c.SetUnfit(unfit) }))
@@ -233,12 +233,20 @@ func (s source) Outputs(outpoints []wire.OutPoint, done func([]chain.Output)) {
 }
 
 func (s source) Mempool(outpoints []wire.OutPoint, done func([]*wire.MsgTx)) {
-	s.later(s.upTo(30*ms), func() {
+	answer := func() {
 		// A preimage in the mempool would make a thief's node give up its timeout.
 		if s.server.ailment == well && !s.thief {
 			s.chain.Source().Mempool(outpoints, done)
 		} else {
 			done(nil)
+		}
+	}
+	s.later(s.upTo(30*ms), func() {
+		// chain.Client holds a look until the server is synced, and a restored node's search for its own close rests on that.
+		if s.amnesiac && (s.server.ailment == syncing || s.server.silent()) {
+			s.whenServed(answer, lagging, stalled, pruned)
+		} else {
+			answer()
 		}
 	})
 }
@@ -248,6 +256,7 @@ func (s source) Broadcast(tx *wire.MsgTx, done func(error)) {
 		return
 	}
 	s.readDisks()
+	s.checkBroadcastInVault(tx)
 	s.checkBroadcast(tx)
 	if s.intercept(tx) {
 		if done != nil {

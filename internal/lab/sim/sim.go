@@ -2,7 +2,7 @@
 //
 // The nodes are the real ones, from the replica core up. Disks, networks and clocks are simulated,
 // and faults strike between any two events. The promises are checked from outside the nodes: on what
-// their disks hold, what crosses their links, and what reaches the chain. docs/simulator.md is the manual.
+// their disks hold, what crosses their links, and what reaches the chain. docs/internals/simulator.md is the manual.
 package sim
 
 import (
@@ -66,12 +66,19 @@ func Run(seed uint64, options Options) (result Result) {
 		options.sabotage(w)
 	}
 	w.setUp()
-	if w.corner.thieves == nobody {
-		w.storm()
-	} else {
+	switch {
+	case w.corner.rollbacks:
+		w.stageRollback()
+	case w.corner.thieves != nobody:
 		w.theft()
+	default:
+		w.storm()
 	}
-	w.end()
+	if w.corner.towers {
+		w.robAbsentPhones()
+	} else {
+		w.end()
+	}
 	return result
 }
 

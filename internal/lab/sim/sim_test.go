@@ -9,12 +9,13 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"harborlane.example/spliced/internal/lnwire"
+	"harborlane.example/spliced/internal/bolt/lnwire"
+	"harborlane.example/spliced/internal/lab/tier"
 )
 
 func TestMain(m *testing.M) {
 	debug.SetGCPercent(800) // a run keeps little and allocates much
-	m.Run()
+	tier.Main(m)
 }
 
 func TestSeedsKeepThePromises(t *testing.T) {
@@ -87,6 +88,11 @@ func TestPayoutsAndAbsencesKeepThePromises(t *testing.T) {
 func TestRepeatsAndLossyOverridesKeepThePromises(t *testing.T) {
 	t.Parallel()
 	playCorners(t, map[string][]string{"repeats": {"failures on a closing channel", "second payers"}, "lossy-overrides": {"shards overridden"}})
+}
+
+func TestStandingPoliciesKeepThePromises(t *testing.T) {
+	t.Parallel()
+	playCorners(t, map[string][]string{"policies": {"standing orders that needed no room", "channels bought by policy", "payments spliced in"}})
 }
 
 // playCorners takes the counts that each corner must reach.

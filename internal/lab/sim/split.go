@@ -5,23 +5,25 @@ import (
 	"slices"
 	"time"
 
-	lnchannel "harborlane.example/spliced/internal/channel"
+	"harborlane.example/spliced/internal/base/ln"
 	"harborlane.example/spliced/internal/cluster/replica/core"
 	"harborlane.example/spliced/internal/cluster/store"
-	"harborlane.example/spliced/internal/groups/group"
-	"harborlane.example/spliced/internal/groups/keyspace"
-	"harborlane.example/spliced/internal/groups/move"
-	"harborlane.example/spliced/internal/groups/move/movetest"
-	"harborlane.example/spliced/internal/groups/slot"
-	"harborlane.example/spliced/internal/ln"
-	"harborlane.example/spliced/internal/op"
-	"harborlane.example/spliced/internal/recovery"
+	"harborlane.example/spliced/internal/contract/group"
+	"harborlane.example/spliced/internal/contract/keyspace"
+	"harborlane.example/spliced/internal/contract/op"
+	"harborlane.example/spliced/internal/contract/slot"
+	"harborlane.example/spliced/internal/groupkit/move"
+	"harborlane.example/spliced/internal/groupkit/move/movetest"
+	"harborlane.example/spliced/internal/money/recovery"
+	lnchannel "harborlane.example/spliced/internal/protocol/channel"
 )
 
 // splits is what a run knows of the moves of the hub's slots.
 type splits struct {
 	plan  move.Plan
 	audit func(group.Env, *slot.Directory, move.Move)
+	// filledAt is when each group last went from no slots to some.
+	filledAt map[group.Index]time.Duration
 	// One in so many of the records that take a move on kills one of its parties, or overrides it. Zero means none.
 	killOdds, overrideOdds int
 }
@@ -42,7 +44,7 @@ func (l *life) followMoves() move.Config {
 		return move.Config{}
 	}
 	if l.splits.audit == nil {
-		l.splits.audit = movetest.Audit(l.fail)
+		l.splits.audit, l.splits.filledAt = movetest.Audit(l.fail), map[group.Index]time.Duration{}
 	}
 	return move.Config{
 		ChunkKeys: 20 + int(l.ring.NodeID()[10]), Audit: l.splits.audit, OnPlan: l.notePlan,
@@ -55,6 +57,9 @@ func (l *life) followMoves() move.Config {
 		OnMap: func(of group.Index, m *slot.Map) {
 			// A group's word on its own slots also follows a restore, which takes the version back.
 			if own := m.Slots(of); l.alive() && !l.replaced(of) && !l.slots.Slots(of).Covers(own) {
+				if len(l.slots.Slots(of)) == 0 {
+					l.splits.filledAt[of] = l.now
+				}
 				l.slots = l.slots.Move(own, of)
 			}
 		},

@@ -3,8 +3,8 @@ package sim
 import (
 	"time"
 
-	"harborlane.example/spliced/internal/ln"
-	"harborlane.example/spliced/internal/op"
+	"harborlane.example/spliced/internal/base/ln"
+	"harborlane.example/spliced/internal/contract/op"
 )
 
 // Thieves seldom all succeed in one run, so what they take says little about the limits on strangers. This rule goes

@@ -3,7 +3,7 @@ package sim
 import (
 	"time"
 
-	"harborlane.example/spliced/internal/ln"
+	"harborlane.example/spliced/internal/base/ln"
 )
 
 // This file has peers cheat a restored hub. It must punish whatever its backup can.

@@ -5,8 +5,8 @@ import (
 
 	"github.com/btcsuite/btcd/wire/v2"
 
-	"harborlane.example/spliced/internal/ledger"
-	"harborlane.example/spliced/internal/ln"
+	"harborlane.example/spliced/internal/base/ln"
+	"harborlane.example/spliced/internal/money/ledger"
 )
 
 // This file brings a stale hub to its HTLCs' deadlines, and holds its export to what that has cost.
@@ -50,6 +50,12 @@ func (e *end) learnCommitment(tx *wire.MsgTx) {
 	if e.node != e.hub || e.stale || !isCommitment(tx) || !peer.node.sound() || len(peer.old) == 0 || e.ownerOf(tx) != nil {
 		return
 	}
+	e.number(tx)
+}
+
+// number makes a commitment this end's, by comparing its obscured number with that of one of its peer's.
+func (e *end) number(tx *wire.MsgTx) {
+	peer := e.other()
 	obscured := func(tx *wire.MsgTx) uint64 {
 		return uint64(tx.TxIn[0].Sequence&0xffffff)<<24 | uint64(tx.LockTime&0xffffff)
 	}
@@ -67,7 +73,7 @@ func (c *channel) closingID() string {
 type staleCost struct{ lost, shown, bookedByHash ln.Msat }
 
 // checkStaleLosses is the rule that each output which a stale hub has lost is in its export: as a loss if its payee has
-// shown the preimage and its payer has taken it back, and otherwise at least as a possible loss.
+// shown the preimage in a close that the hub can find, and its payer has taken it back, and otherwise at least as a possible loss.
 func (w *world) checkStaleLosses() {
 	hub := w.hub
 	if hub.staleSince == 0 || hub.liar || hub.thief {
@@ -97,7 +103,11 @@ func (w *world) checkStaleLosses() {
 		w.say(hub, "LOST THE OUTPUT of %v: %v", p, l)
 		w.count("outputs that a stale hub lost")
 	}
-	for _, c := range where(w.channels, func(c *channel) bool { return costs[c].lost > 0 && (hub.birth == 0 || !c.unfindable()) }) {
+	for _, c := range where(w.channels, func(c *channel) bool { return costs[c].lost > 0 }) {
+		if c.endOf(hub).hidden() {
+			w.count("losses not exported: seed-hub-1, the hub cannot find the close")
+			continue
+		}
 		k, id := costs[c], c.closingID()
 		if sure := booked[id] + k.bookedByHash; sure < k.shown || sure+possible[id] < k.lost {
 			w.fail("the close of %v cost the stale hub %d msat, of which it was shown %d, and it exports a loss of %d and a possible loss of %d", c, k.lost, k.shown, sure, possible[id])
@@ -112,7 +122,8 @@ func (p *payment) lostOutput() (l leg, shown, lost bool) {
 	}
 	in, out := p.legs()
 	if out.fate == delivered {
-		return in, in.fate == returned && out.spentAt != 0, in.closedAt != 0 && (in.fate == returned || in.fate == unclaimed) && in.amount.Sat() > uneconomic
+		shown = in.fate == returned && out.spentAt != 0 && !out.payer.hidden()
+		return in, shown, in.closedAt != 0 && (in.fate == returned || in.fate == unclaimed) && in.amount.Sat() > uneconomic
 	}
 	lost = out.closedAt != 0 && out.fate == unclaimed && in.fate != delivered && out.amount.Sat() > uneconomic
 	if payee := p.to.node; lost && out.payer.stale && !payee.standard && !payee.wasGone {

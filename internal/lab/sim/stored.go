@@ -10,11 +10,11 @@ import (
 	"github.com/btcsuite/btcd/txscript/v2"
 	"github.com/btcsuite/btcd/wire/v2"
 
+	"harborlane.example/spliced/internal/base/ln"
 	"harborlane.example/spliced/internal/chain"
-	lnchannel "harborlane.example/spliced/internal/channel"
-	"harborlane.example/spliced/internal/curve"
-	"harborlane.example/spliced/internal/ln"
-	"harborlane.example/spliced/internal/op"
+	"harborlane.example/spliced/internal/contract/op"
+	"harborlane.example/spliced/internal/crypto/curve"
+	lnchannel "harborlane.example/spliced/internal/protocol/channel"
 )
 
 // checkSaved finds a change that a channel has made and not stored.

@@ -1,7 +1,7 @@
 package sim
 
 import (
-	"harborlane.example/spliced/internal/ln"
+	"harborlane.example/spliced/internal/base/ln"
 )
 
 // The hub's operator names no peer, so each one without the claim window is a stranger.

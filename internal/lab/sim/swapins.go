@@ -5,9 +5,9 @@ import (
 
 	"github.com/btcsuite/btcd/wire/v2"
 
-	"harborlane.example/spliced/internal/groups/group"
-	"harborlane.example/spliced/internal/ln"
-	"harborlane.example/spliced/internal/op"
+	"harborlane.example/spliced/internal/base/ln"
+	"harborlane.example/spliced/internal/contract/group"
+	"harborlane.example/spliced/internal/contract/op"
 )
 
 // swapIn pays a member's swap-in address.

@@ -5,12 +5,12 @@ import (
 	"slices"
 	"time"
 
-	"harborlane.example/spliced/internal/bolt3"
-	"harborlane.example/spliced/internal/curve"
-	"harborlane.example/spliced/internal/groups/group"
-	"harborlane.example/spliced/internal/ln"
-	"harborlane.example/spliced/internal/lnwire"
-	"harborlane.example/spliced/internal/op"
+	"harborlane.example/spliced/internal/base/ln"
+	"harborlane.example/spliced/internal/bolt/bolt3"
+	"harborlane.example/spliced/internal/bolt/lnwire"
+	"harborlane.example/spliced/internal/contract/group"
+	"harborlane.example/spliced/internal/contract/op"
+	"harborlane.example/spliced/internal/crypto/curve"
 )
 
 // A theft takes the place of the storm. Either the hub robs its phones, or peers rob the hub. The thief goes
@@ -158,6 +158,7 @@ func (w *world) makeCoinsScarce() {
 	w.outside[string(elsewhere)] = true
 	w.hub.earned -= ask[op.Withdrawn](w.hub, group.Control, &op.Withdraw{Key: w.newKey(), FeeLimit: ln.MaxMoney, Script: elsewhere, All: true, FeeRate: w.chain.FeeRate()}).Amount.Msat()
 	w.sleep(2 * theftGap)
+	w.cover.judged = true
 	w.count("hubs left with only their reserve")
 }
 

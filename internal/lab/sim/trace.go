@@ -10,9 +10,9 @@ import (
 
 	"github.com/btcsuite/btcd/wire/v2"
 
-	"harborlane.example/spliced/internal/ln"
-	"harborlane.example/spliced/internal/lnwire"
-	"harborlane.example/spliced/internal/op"
+	"harborlane.example/spliced/internal/base/ln"
+	"harborlane.example/spliced/internal/bolt/lnwire"
+	"harborlane.example/spliced/internal/contract/op"
 )
 
 // short is enough of a hash to tell it from the others of a run: the start of its String, or for a

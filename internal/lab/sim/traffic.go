@@ -6,10 +6,10 @@ import (
 
 	"github.com/btcsuite/btcd/wire/v2"
 
+	"harborlane.example/spliced/internal/base/ln"
 	"harborlane.example/spliced/internal/chain"
-	"harborlane.example/spliced/internal/groups/group"
-	"harborlane.example/spliced/internal/ln"
-	"harborlane.example/spliced/internal/op"
+	"harborlane.example/spliced/internal/contract/group"
+	"harborlane.example/spliced/internal/contract/op"
 )
 
 const (
@@ -22,7 +22,7 @@ const (
 func (w *world) drawClimate() {
 	w.pace, w.blockGap = 1, pick(w, time.Second, 2*time.Second, 4*time.Second)
 	switch draw := w.rand.IntN(8); {
-	case w.corner.thieves != nobody:
+	case w.corner.thieves != nobody, w.corner.rollbacks:
 		w.blockGap = 4 * time.Second // Blocks pause while a phone runs, and no node may take that for a stalled server.
 	case draw == 0 && !w.corner.long || w.corner.slow: // Its outages outlast the protocol's longest timers, of 30 and 60 s.
 		w.pace, w.blockGap = 6, 8*time.Second
@@ -131,6 +131,7 @@ var traffic = []fault{
 func (w *world) storm() {
 	w.say("script", "THE STORM BEGINS")
 	w.storming = true
+	w.payAmidCandidates()
 	w.calmAt = w.now + w.paced(stormLength)
 	if w.corner.absent {
 		w.calmAt += w.blocks(absence)
@@ -150,6 +151,9 @@ func (w *world) storm() {
 	if w.corner.lostCloses {
 		w.loseCloses()
 	}
+	if w.corner.towers {
+		w.repeatedly(w.paced(8*time.Second), w.tower.strike)
+	}
 	if w.corner.payouts {
 		w.repeatedly(2*time.Second, w.payOut)
 		w.repeatedly(3*time.Second, w.swapIn)
@@ -160,6 +164,11 @@ func (w *world) storm() {
 	if w.corner.newcomers {
 		w.repeatedly(4*time.Second, w.welcome)
 		w.repeatedly(2*time.Second, w.buyInbound)
+	}
+	if w.corner.vaults {
+		for _, f := range vaultFaults {
+			w.strikeOften(f, w.thinned(w.interval(f)))
+		}
 	}
 	w.splitOften(w.paced(6 * time.Second))
 	for _, t := range traffic {
@@ -233,6 +242,9 @@ func (e *end) requestSplice() {
 		amount = -amount / 2
 	case 3: // nearly all that it has, so that payments can make it too much
 		amount = -max(e.stored.Channel.Spendable.Sat()-ln.Sat(w.rand.IntN(8000)), 2000)
+	}
+	if amount < 0 {
+		e.splicedOut = append(e.splicedOut, -amount)
 	}
 	mode := pick(w, op.SpliceAuto, op.SpliceAuto, op.SpliceAuto, op.SpliceAuto, op.SpliceNow, op.SpliceNow, op.SpliceJoin)
 	e.node.call(e.shard(), &op.RequestSplice{Key: w.newKey(), Channel: e.alias, Amount: amount, FeeLimit: feeLimit, FeeRate: w.feeRate(), Mode: mode}, nil)

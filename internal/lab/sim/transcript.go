@@ -3,8 +3,8 @@ package sim
 import (
 	"slices"
 
-	"harborlane.example/spliced/internal/ln"
-	"harborlane.example/spliced/internal/lnwire"
+	"harborlane.example/spliced/internal/base/ln"
+	"harborlane.example/spliced/internal/bolt/lnwire"
 )
 
 // A transcript works out what every commitment must hold from the messages on the wire, by BOLT 2's
@@ -21,6 +21,7 @@ type update struct {
 	// prepaid is the fee of the claim that an HTLC's receiver can make with no coin.
 	prepaid ln.Sat
 	bonded  bool
+	delayed bool
 }
 
 // content is the updates that a commitment holds, by the side that proposed them.
@@ -90,6 +91,7 @@ func (k *link) transcribe(e *end, message lnwire.Message) {
 	if short, ok := message.(*lnwire.UpdateAddShort); ok {
 		message = &short.UpdateAddHTLC
 	}
+	e.checkBlinded(message)
 	t, u := k.talk(e.channel), update{kind: message.Type()}
 	if t.reset && t.greeted && t.stray != nil && u.kind != lnwire.TypeChannelReestablish {
 		k.resumeTalk(e, t.stray)
@@ -97,16 +99,20 @@ func (k *link) transcribe(e *end, message lnwire.Message) {
 	switch m := message.(type) {
 	case *lnwire.UpdateAddHTLC:
 		u.id, u.amount, u.hash, u.expiry = m.HTLC, m.Amount, m.Hash, int32(m.Expiry)
-		u.prepaid, u.bonded = ln.Sat(m.Fees.Success), m.Bonded
+		u.prepaid, u.bonded, u.delayed = ln.Sat(m.Fees.Success), m.Bonded, m.Delayed
+		e.checkDelayedOffer(m)
 		e.offered[u.hash] = u
 		e.noteFirstPayment(m)
 		e.noteOtherChannel(m)
+		e.checkOnion(m)
 		// A leader that has been replaced can store no new order, but may still send what it had for an earlier one.
 		if p := e.byHash[u.hash]; p != nil && p.from.node == e.node && (p.tries == 1 || !k.replaced(e.shard())) {
 			p.launched = p.ordered
 		}
 	case *lnwire.UpdateFulfillHTLC:
 		u.id = m.HTLC
+		e.checkConsent(m)
+		e.noteFulfilled(m.Preimage.Hash())
 	case *lnwire.UpdateFailHTLC:
 		u.id = m.HTLC
 	case *lnwire.UpdateFailMalformedHTLC:
@@ -160,6 +166,7 @@ func (t *talk) sign(e *end) {
 	t.signs++
 	if e.node == e.hub {
 		e.checkStakes()
+		e.noteCloseFees()
 		e.network.checkRelays()
 	}
 }

@@ -1,12 +1,13 @@
 package sim
 
 import (
+	"slices"
 	"strings"
 	"time"
 
-	"harborlane.example/spliced/internal/ln"
-	"harborlane.example/spliced/internal/op"
-	"harborlane.example/spliced/internal/treasury"
+	"harborlane.example/spliced/internal/base/ln"
+	"harborlane.example/spliced/internal/contract/op"
+	"harborlane.example/spliced/internal/money/treasury"
 )
 
 // promisedBlocks is how long the manual promises a buyer its capacity.
@@ -42,8 +43,15 @@ func (l *life) checkTreasury(r *op.Rebalance) {
 		v := &e.stored.Channel
 		local, capacity = local+v.Capacity-v.Remote.Sat(), capacity+v.Capacity
 		// The hub may have failed any of the merchant's own HTLCs, which is not stored until it is signed.
-		for _, u := range e.contents[v.LocalNumber].sheet([2]ln.Msat{}, 0).open[1-e.side] {
+		open := e.contents[v.LocalNumber].sheet([2]ln.Msat{}, 0).open
+		for _, u := range open[1-e.side] {
 			local -= u.amount.Sat() + 1
+		}
+		// Nor is the balance that the merchant has gained by a fulfilment.
+		for _, u := range open[e.side] {
+			if slices.Contains(e.paidOffers, u.id) {
+				local -= u.amount.Sat() + 1
+			}
 		}
 		if r.Amount < 0 && e.alias == r.Channel {
 			l.checkReclaim(e, -r.Amount)
@@ -56,7 +64,7 @@ func (l *life) checkTreasury(r *op.Rebalance) {
 
 func (l *life) checkReclaim(e *end, amount ln.Sat) {
 	v := &e.stored.Channel
-	if left := v.Capacity - v.Remote.Sat() - amount - feeLimit - e.proposal.Reserve; left < reclaimRule.Keep {
+	if left := v.Capacity - v.Remote.Sat() - amount - feeLimit - e.reserves[e.side]; left < reclaimRule.Keep {
 		l.fail("the treasury reclaims %d sat from %v, which leaves room to receive %d", amount, e, left)
 	}
 	if idle := epoch.Add(l.now + l.skew).Sub(v.Activity.LastUsed.Time()); idle < reclaimRule.IdleFor && l.upset < l.now-time.Second {

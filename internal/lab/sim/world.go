@@ -10,10 +10,10 @@ import (
 	"github.com/btcsuite/btcd/chainhash/v2"
 	"github.com/btcsuite/btcd/wire/v2"
 
-	"harborlane.example/spliced/internal/curve"
-	"harborlane.example/spliced/internal/groups/group"
+	"harborlane.example/spliced/internal/base/ln"
+	"harborlane.example/spliced/internal/contract/group"
+	"harborlane.example/spliced/internal/crypto/curve"
 	"harborlane.example/spliced/internal/lab/simchain"
-	"harborlane.example/spliced/internal/ln"
 )
 
 // epoch is what every clock reads at the start, but for its own error.
@@ -48,6 +48,7 @@ type world struct {
 	minedAt  map[int32]time.Duration
 	market   map[int32]ln.FeeRate // when each block was mined
 	loans    []*loan
+	cover    cover
 
 	// What has been seen from outside the nodes.
 	channels   []*channel
@@ -67,6 +68,8 @@ type world struct {
 	// requests counts the idempotency keys that have been made up.
 	requests      int
 	network       *network
+	tower         *watchtower
+	keeper        *keeper
 	storming      bool
 	corner        corner
 	plot          plot
@@ -97,6 +100,11 @@ func newWorld(seed uint64, options Options) *world {
 func (w *world) close() {
 	for _, n := range w.nodes {
 		for _, m := range n.machines {
+			m.dispose()
+		}
+	}
+	if w.keeper != nil {
+		for _, m := range w.keeper.ghosts {
 			m.dispose()
 		}
 	}

@@ -20,9 +20,9 @@ import (
 	"github.com/btcsuite/btcd/txscript/v2"
 	"github.com/btcsuite/btcd/wire/v2"
 
+	"harborlane.example/spliced/internal/base/ln"
 	"harborlane.example/spliced/internal/chain"
 	"harborlane.example/spliced/internal/chain/consensus"
-	"harborlane.example/spliced/internal/ln"
 )
 
 // StartHeight is the height of a new regtest chain: the faucet's coin has just matured.

@@ -16,6 +16,8 @@ type Light struct {
 	Hidden func(*chain.Block, *chain.Tx) bool
 	// Flooded, if set, picks the outputs whose spends they find only by a filter's Marks.
 	Flooded func(wire.OutPoint) bool
+	// Unlisted, if set, picks the transactions that they find only by its Rumours.
+	Unlisted func(*chain.Tx) bool
 	// Replayed hears of each replay.
 	Replayed func()
 }
@@ -33,9 +35,24 @@ func (l Light) NextMatching(q chain.Query, deliver func(*chain.Block)) {
 			l.Replayed()
 			deliver(missed)
 		} else {
-			deliver(l.filter(b, q.Filter))
+			deliver(l.withEmptyRun(l.filter(b, q.Filter)))
 		}
 	})
+}
+
+// withEmptyRun gives a block its NextEmpty. The runs are short, so that a catch-up has many.
+func (l Light) withEmptyRun(b *chain.Block) *chain.Block {
+	const longest = 32
+	var run []*wire.BlockHeader
+	for last := b.Cursor; len(run) < longest && last.Height < l.Tip().Height; {
+		next := l.Chain.Block(last.Height + 1)
+		if next == nil || next.Prev != last.Hash || len(l.filter(next, b.Filter).Txs) > 0 {
+			break
+		}
+		run, last = append(run, l.Chain.Header(next.Hash)), next.Cursor
+	}
+	b.ChainEmpty(b.Height+int32(len(run)), func(height int32) *wire.BlockHeader { return run[height-b.Height-1] })
+	return b
 }
 
 // missed returns the first block that the reader must read again, or nil.
@@ -61,7 +78,13 @@ func (l Light) filter(b *chain.Block, f *chain.Filter) *chain.Block {
 			resolved.ResolveParent(id, parent.Tx)
 		}
 	}
-	shown := slices.DeleteFunc(slices.Clone(b.Txs), func(tx *chain.Tx) bool { return l.Hidden(b, tx) || l.drowned(tx, f) })
+	shown := slices.DeleteFunc(slices.Clone(b.Txs), func(tx *chain.Tx) bool {
+		unlisted := l.drowned(tx, f) || l.Unlisted != nil && l.Unlisted(tx)
+		rumoured := func(in *wire.TxIn) bool {
+			return f.Rumours[in.PreviousOutPoint] == chain.Receipt{Height: b.Height, ID: tx.ID}
+		}
+		return l.Hidden(b, tx) || unlisted && !slices.ContainsFunc(tx.TxIn, rumoured)
+	})
 	return chain.NewFilteredBlock(b.Height, l.Chain.Header(b.Hash), f, resolved.Select(shown))
 }
 

@@ -12,8 +12,8 @@ import (
 	"github.com/btcsuite/btcd/txscript/v2"
 	"github.com/btcsuite/btcd/wire/v2"
 
+	"harborlane.example/spliced/internal/base/ln"
 	"harborlane.example/spliced/internal/chain"
-	"harborlane.example/spliced/internal/ln"
 )
 
 // blockRoom leaves space for the header and the coinbase.
@@ -151,5 +151,7 @@ func (c *Chain) assemble(now time.Time, entries []*entry) *block {
 	Solve(&msg.Header)
 	work := blockchain.CalcWork(msg.Header.Bits)
 	first := &entry{Tx: txs[0], id: *txs[0].Hash()}
-	return &block{Block: chain.NewBlock(height, msg), msg: msg, parent: parent, work: work.Add(work, parent.work), entries: append([]*entry{first}, entries...)}
+	read := chain.NewBlock(height, msg)
+	read.Price = chain.PriceOf(msg, blockchain.CalcBlockSubsidy(height, c.network.Params))
+	return &block{Block: read, msg: msg, parent: parent, work: work.Add(work, parent.work), entries: append([]*entry{first}, entries...)}
 }

@@ -7,7 +7,7 @@ import (
 
 	"github.com/btcsuite/btcd/chainhash/v2"
 
-	"harborlane.example/spliced/internal/ln"
+	"harborlane.example/spliced/internal/base/ln"
 )
 
 // Policy is the release of Bitcoin Core whose mempool rules the chain follows. Both are given the relay fees of 1 sat/vB

@@ -9,12 +9,12 @@ import (
 	"github.com/btcsuite/btcd/wire/v2"
 	"github.com/stretchr/testify/require"
 
-	"harborlane.example/spliced/internal/bolt3"
+	"harborlane.example/spliced/internal/base/ln"
+	"harborlane.example/spliced/internal/bolt/bolt3"
 	"harborlane.example/spliced/internal/chain"
 	"harborlane.example/spliced/internal/chain/chaintest"
-	"harborlane.example/spliced/internal/curve"
-	"harborlane.example/spliced/internal/curve/curvetest"
-	"harborlane.example/spliced/internal/ln"
+	"harborlane.example/spliced/internal/crypto/curve"
+	"harborlane.example/spliced/internal/crypto/curve/curvetest"
 )
 
 const worth = 10_000_000

@@ -13,9 +13,9 @@ import (
 	"github.com/btcsuite/btcd/wire/v2"
 	"github.com/stretchr/testify/require"
 
+	"harborlane.example/spliced/internal/base/ln"
 	"harborlane.example/spliced/internal/chain"
 	"harborlane.example/spliced/internal/chain/chaintest"
-	"harborlane.example/spliced/internal/ln"
 )
 
 func serve(t *testing.T, c *Chain) string {

@@ -10,7 +10,7 @@ import (
 	"github.com/btcsuite/btcd/wire/v2"
 
 	"harborlane.example/spliced/internal/chain/consensus"
-	"harborlane.example/spliced/internal/curve"
+	"harborlane.example/spliced/internal/crypto/curve"
 )
 
 // signetKey is no secret. It signs only the lab's blocks.

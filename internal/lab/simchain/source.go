@@ -7,8 +7,8 @@ import (
 	"github.com/btcsuite/btcd/chainhash/v2"
 	"github.com/btcsuite/btcd/wire/v2"
 
+	"harborlane.example/spliced/internal/base/ln"
 	"harborlane.example/spliced/internal/chain"
-	"harborlane.example/spliced/internal/ln"
 )
 
 // Source returns a view for nodes in this process. Callbacks run before the call returns, except

@@ -27,6 +27,9 @@ var agenda = struct {
 	due map[time.Duration][]func()
 }{due: map[time.Duration][]func(){}}
 
+// After runs f, which must not block, at the first tick that is at least delay from now.
+func After(delay time.Duration, f func()) { at(after(delay), f) }
+
 // at runs f, which must not block, at a time that after returned.
 func at(due time.Duration, f func()) {
 	left := due - now()

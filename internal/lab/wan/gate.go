@@ -51,7 +51,7 @@ func (g *Gate) Dial(ctx context.Context, addr string) (net.Conn, error) {
 	if err := g.wait(ctx); err != nil {
 		return nil, err
 	}
-	conn, err := new(net.Dialer).DialContext(ctx, "tcp", addr)
+	conn, err := socket.DialShallow(ctx, addr)
 	if err != nil {
 		return nil, err
 	}

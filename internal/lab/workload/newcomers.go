@@ -3,7 +3,7 @@ package workload
 import (
 	"time"
 
-	"harborlane.example/spliced/internal/ln"
+	"harborlane.example/spliced/internal/base/ln"
 )
 
 // Intake describes new users, who arrive evenly from At over Over. Each has no coin and no channel, and is paid

@@ -3,7 +3,7 @@ package workload
 import (
 	"fmt"
 
-	"harborlane.example/spliced/internal/ln"
+	"harborlane.example/spliced/internal/base/ln"
 )
 
 // The routing peers come last among a schedule's Peers, and their public channels last among its Channels. For each

@@ -194,7 +194,7 @@ func parseFault(t *table) Fault {
 	f := Fault{
 		At:      t.seconds("at_s", 0, anyTime),
 		Step:    choice(t, "step", "", steps...),
-		Kind:    choice(t, "kind", "", Kill, Pause, Partition, SlowDisk, Wipe, Rollback, Drop, SlowCPU, SlowLink, HungDisk, Blind, Upgrade, Downgrade, Finalize, Grow, Shrink, Split),
+		Kind:    choice(t, "kind", "", Kill, Pause, Partition, SlowDisk, Wipe, Rollback, Drop, SlowCPU, SlowLink, HungDisk, ChainUnsynced, Upgrade, Downgrade, Finalize, Grow, Shrink, Split),
 		Target:  choice(t, "target", TargetOne, TargetOne, TargetSettler, TargetAll),
 		Write:   t.millis("write_ms", 40),
 		Delay:   t.millis("delay_ms", 60),
@@ -244,6 +244,8 @@ func parseLimits(t *table) Limits {
 		SettledShare: t.number("settled_share", 0.999, fraction),
 		LockedShare:  t.number("locked_share", 1, fraction),
 		ExtraTxs:     t.integer("extra_txs", 0, anyCount),
+		SurgeGoodput: t.number("surge_goodput", 0, bounds{0, 1e9}),
+		SurgeP99:     t.millis("surge_p99_ms", 0),
 	}
 }
 
@@ -251,6 +253,9 @@ func parseLimits(t *table) Limits {
 func (w *Workload) crossCheck(t *table) {
 	if w.Warmup >= w.Duration {
 		t.fail("warmup_s", "is %g, which leaves nothing of duration_s to measure", w.Warmup.Seconds())
+	}
+	if (w.Limits.SurgeGoodput > 0 || w.Limits.SurgeP99 > 0) && w.Surge().Length() == 0 {
+		t.fail("limits", "judge a surge, but the flows never offer over twice their rate at time 0")
 	}
 	if len(w.Flows) == 0 {
 		t.fail("flow", "is required")

@@ -10,7 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/text/encoding/unicode"
 
-	"harborlane.example/spliced/internal/sharedtest"
+	"harborlane.example/spliced/internal/lab/sharedtest"
 )
 
 const smallest = `seed = 7

@@ -8,7 +8,7 @@ import (
 	"slices"
 	"time"
 
-	"harborlane.example/spliced/internal/ln"
+	"harborlane.example/spliced/internal/base/ln"
 )
 
 // Part is the schedule of some peers, without their payments. Its size does not depend on the run's.

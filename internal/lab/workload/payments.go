@@ -6,7 +6,7 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"harborlane.example/spliced/internal/ln"
+	"harborlane.example/spliced/internal/base/ln"
 )
 
 const (
@@ -91,7 +91,7 @@ func (s *Schedule) drawPayments(yield func(Payment) bool) error {
 		}
 		if !emit(Payment{
 			At: at, From: int32(from), To: int32(to),
-			Amount: max(1, ln.Sat(math.Round(a.AmountSat.draw(a.rand)))),
+			Amount: max(1, s.LeastSat, ln.Sat(math.Round(a.AmountSat.draw(a.rand)))),
 			Hold:   seconds(a.HoldSeconds.draw(a.rand)),
 			Wake:   s.Phones.DrawWake(a.rand),
 			Reject: a.rand.Float64() < a.RejectShare,

@@ -11,7 +11,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"harborlane.example/spliced/internal/ln"
+	"harborlane.example/spliced/internal/base/ln"
 )
 
 func plan(t *testing.T, file string, scale, load float64) *Schedule {
@@ -222,4 +222,20 @@ func TestSleepersAreWellBehavedPhonesThatAskEarlyAndPayNoMore(t *testing.T) {
 	require.Len(t, asleep, (phones+1)/2)
 	require.True(t, slices.ContainsFunc(payments(s), func(p Payment) bool { return asleep[p.From] }))
 	require.False(t, slices.ContainsFunc(payments(s), func(p Payment) bool { return asleep[p.From] && p.At >= 10*time.Second }))
+}
+
+func TestLiftingDustChangesOnlyTheAmountsOfDust(t *testing.T) {
+	w := parse(t, smallest)
+	w.Flows[0].AmountSat = Spread{Median: DustLimitSat, P99: 5000, Max: 9000}
+	plain, err := w.Plan(1, 1)
+	require.NoError(t, err)
+	lifted, err := w.AboveDust().Plan(1, 1)
+	require.NoError(t, err)
+	checkPlan(t, lifted)
+	want := payments(plain)
+	require.NotEqual(t, want, payments(lifted))
+	for i := range want {
+		want[i].Amount = max(want[i].Amount, DustLimitSat)
+	}
+	require.Equal(t, want, payments(lifted))
 }

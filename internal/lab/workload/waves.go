@@ -8,7 +8,7 @@ import (
 	"slices"
 	"time"
 
-	"harborlane.example/spliced/internal/ln"
+	"harborlane.example/spliced/internal/base/ln"
 )
 
 // Wave is a Splice with its members drawn.

@@ -7,6 +7,8 @@ import (
 	"math/rand/v2"
 	"slices"
 	"time"
+
+	"harborlane.example/spliced/internal/base/ln"
 )
 
 // Workload is a file as written, with its defaults filled in.
@@ -25,6 +27,14 @@ type Workload struct {
 	Chain        Chain
 	Faults       []Fault
 	Limits       Limits
+	// LeastSat is the amount to which a smaller payment is raised. A file cannot set it.
+	LeastSat ln.Sat
+}
+
+// AboveDust returns the same workload, but that every HTLC has an output on the commitments.
+func (w Workload) AboveDust() *Workload {
+	w.LeastSat = DustLimitSat
+	return &w
 }
 
 // Has reports whether the file has a fault of the kind.
@@ -169,17 +179,17 @@ type FaultKind string
 
 // The kinds that a file can name.
 const (
-	Kill      FaultKind = "kill"
-	Pause     FaultKind = "pause"
-	Partition FaultKind = "partition"
-	SlowDisk  FaultKind = "slow_disk"
-	Wipe      FaultKind = "wipe"
-	Rollback  FaultKind = "rollback"
-	Drop      FaultKind = "drop"
-	SlowCPU   FaultKind = "slow_cpu"
-	SlowLink  FaultKind = "slow_link"
-	HungDisk  FaultKind = "hung_disk"
-	Blind     FaultKind = "blind"
+	Kill          FaultKind = "kill"
+	Pause         FaultKind = "pause"
+	Partition     FaultKind = "partition"
+	SlowDisk      FaultKind = "slow_disk"
+	Wipe          FaultKind = "wipe"
+	Rollback      FaultKind = "rollback"
+	Drop          FaultKind = "drop"
+	SlowCPU       FaultKind = "slow_cpu"
+	SlowLink      FaultKind = "slow_link"
+	HungDisk      FaultKind = "hung_disk"
+	ChainUnsynced FaultKind = "blind"
 	// Upgrade and Downgrade stop a machine cleanly, and start it on the next release or on this one. Finalize ends the upgrade.
 	Upgrade   FaultKind = "upgrade"
 	Downgrade FaultKind = "downgrade"
@@ -196,7 +206,7 @@ const Sigkill FaultKind = "sigkill"
 
 // OpensWindow reports whether payments are excused while the hub recovers from the fault.
 func (k FaultKind) OpensWindow() bool {
-	return k != SlowDisk && k != Drop && k != Blind && !k.Cripples() && !k.IsPlanned()
+	return k != SlowDisk && k != Drop && k != ChainUnsynced && !k.Cripples() && !k.IsPlanned()
 }
 
 // IsPlanned reports whether it is the operator's own doing.
@@ -249,6 +259,11 @@ type Limits struct {
 	// ZoneResume bounds the wait of any payment for a lost zone. It is Forever if there is no such limit.
 	ZoneResume time.Duration
 	ExtraTxs   int
+	// SurgeGoodput is the fewest successes a second in any 5 s of the surge, before scale and load. If it is
+	// not zero, it takes the place of SettledShare for the payments of the surge and of the time to retry them.
+	SurgeGoodput float64
+	// SurgeP99 bounds the admitted attempts of the surge's payments, if it is not zero.
+	SurgeP99 time.Duration
 }
 
 // Figures that the format fixes.

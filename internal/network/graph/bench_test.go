@@ -7,8 +7,8 @@ import (
 
 	"golang.org/x/time/rate"
 
-	"harborlane.example/spliced/internal/ln"
-	"harborlane.example/spliced/internal/lnwire"
+	"harborlane.example/spliced/internal/base/ln"
+	"harborlane.example/spliced/internal/bolt/lnwire"
 	"harborlane.example/spliced/internal/network/graph/graphtest"
 )
 

@@ -9,8 +9,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"harborlane.example/spliced/internal/ln"
-	"harborlane.example/spliced/internal/lnwire"
+	"harborlane.example/spliced/internal/base/ln"
+	"harborlane.example/spliced/internal/bolt/lnwire"
 )
 
 func inFile(path string) func(*Config) { return func(cfg *Config) { cfg.File = path } }

@@ -6,7 +6,7 @@ import (
 	"hash/crc32"
 	"io"
 
-	"harborlane.example/spliced/internal/codec"
+	"harborlane.example/spliced/internal/base/codec"
 )
 
 // A frame is a value's length and CRC32C, and then the value. The file and the links between machines carry frames.

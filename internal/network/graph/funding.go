@@ -9,10 +9,10 @@ import (
 
 	"golang.org/x/time/rate"
 
-	"harborlane.example/spliced/internal/bolt3"
+	"harborlane.example/spliced/internal/base/ln"
+	"harborlane.example/spliced/internal/bolt/bolt3"
+	"harborlane.example/spliced/internal/bolt/lnwire"
 	"harborlane.example/spliced/internal/chain"
-	"harborlane.example/spliced/internal/ln"
-	"harborlane.example/spliced/internal/lnwire"
 )
 
 const (

@@ -17,11 +17,11 @@ import (
 
 	"github.com/btcsuite/btcd/chainhash/v2"
 
+	"harborlane.example/spliced/internal/base/ln"
+	"harborlane.example/spliced/internal/bolt/lnwire"
 	"harborlane.example/spliced/internal/chain"
-	"harborlane.example/spliced/internal/ln"
-	"harborlane.example/spliced/internal/lnwire"
+	"harborlane.example/spliced/internal/network/peer"
 	"harborlane.example/spliced/internal/network/route"
-	"harborlane.example/spliced/internal/peer"
 	"harborlane.example/spliced/internal/sys/bell"
 )
 
@@ -91,7 +91,7 @@ func Start(cfg Config) *Graph {
 		cfg: cfg, store: newStore(&cfg, routes), inboxes: map[ln.NodeID]*inbox{}, own: newInbox(cfg.Self, cfg.Log), arrived: bell.New(),
 		querying: make(chan struct{}, maxQuerying), toRouters: newSharedOutput(), toStrangers: newSharedOutput(), links: map[peer.GossipLink]*link{},
 	}
-	g.router = newRouter(routes, &g.synced, cfg.RoutingPeers)
+	g.router = newRouter(g.store, &g.synced, cfg.RoutingPeers)
 	for _, id := range cfg.RoutingPeers {
 		g.inboxes[id] = newInbox(id, cfg.Log)
 	}

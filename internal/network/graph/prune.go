@@ -4,7 +4,7 @@ import (
 	"cmp"
 	"slices"
 
-	"harborlane.example/spliced/internal/ln"
+	"harborlane.example/spliced/internal/base/ln"
 )
 
 const (
@@ -90,6 +90,7 @@ func (s *store) removeIfAlone(n *node) {
 	if n.channels == 0 && n.id != s.cfg.Self {
 		s.forget(&n.announcement)
 		s.routes.Bar(n.id, false)
+		s.routes.SetRelaysMessages(n.id, false)
 		delete(s.nodes, n.id)
 	}
 }

@@ -4,7 +4,7 @@ import (
 	"math"
 	"time"
 
-	"harborlane.example/spliced/internal/lnwire"
+	"harborlane.example/spliced/internal/bolt/lnwire"
 )
 
 // ownEvery is the time between batches of gossip about our own channels.

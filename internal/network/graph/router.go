@@ -9,7 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"harborlane.example/spliced/internal/ln"
+	"harborlane.example/spliced/internal/base/ln"
 	"harborlane.example/spliced/internal/network/route"
 )
 
@@ -27,6 +27,7 @@ const (
 
 // Router implements route.Finder. It searches on goroutines of its own, so that no shard waits for a search.
 type Router struct {
+	store             *store
 	routes            *route.Graph
 	synced            *atomic.Bool
 	peers             []ln.NodeID
@@ -62,12 +63,13 @@ type room struct {
 	Version  int64     `cbor:"3,keyasint,omitzero"`
 }
 
-func newRouter(routes *route.Graph, synced *atomic.Bool, peers []ln.NodeID) *Router {
+func newRouter(s *store, synced *atomic.Bool, peers []ln.NodeID) *Router {
+	routes := s.routes
 	for _, peer := range peers {
 		routes.SetRoom(peer)
 	}
 	return &Router{
-		routes: routes, synced: synced, peers: peers, searches: make(chan search, maxSearches), repeats: make(chan search, maxSearches),
+		store: s, routes: routes, synced: synced, peers: peers, searches: make(chan search, maxSearches), repeats: make(chan search, maxSearches),
 		rooms: map[ln.NodeID]room{}, reported: map[ln.NodeID][]ln.Msat{},
 	}
 }
@@ -93,6 +95,14 @@ func (r *Router) Learn(result route.Result) {
 	r.results = append(r.results[max(0, len(r.results)+1-maxResults):], datedResult{result, time.Now()})
 	r.learned++
 }
+
+// Ends implements route.Finder.
+func (r *Router) Ends(channel ln.ShortID) (ends [2]ln.NodeID, known bool) {
+	return r.store.Ends(channel)
+}
+
+// MessageRoutes is as for a route.Graph. It searches on the caller's goroutine.
+func (r *Router) MessageRoutes(to ln.NodeID) [][]ln.NodeID { return r.routes.MessageRoutes(to) }
 
 // SetRoom says what each of our channels to a routing peer can send. It keeps the list, and does not block.
 func (r *Router) SetRoom(peer ln.NodeID, channels []ln.Msat) {

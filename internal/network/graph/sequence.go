@@ -4,7 +4,7 @@ import (
 	"cmp"
 	"slices"
 
-	"harborlane.example/spliced/internal/lnwire"
+	"harborlane.example/spliced/internal/bolt/lnwire"
 )
 
 // messageOverhead is roughly what a message costs beyond its bytes, with its share of the maps and of the search's graph.

@@ -7,9 +7,8 @@ import (
 
 	"github.com/btcsuite/btcd/wire/v2"
 
-	"harborlane.example/spliced/internal/format"
-	"harborlane.example/spliced/internal/ln"
-	"harborlane.example/spliced/internal/lnwire"
+	"harborlane.example/spliced/internal/base/ln"
+	"harborlane.example/spliced/internal/bolt/lnwire"
 	"harborlane.example/spliced/internal/network/route"
 )
 
@@ -96,7 +95,7 @@ type record struct {
 	// Funding and Capacity come with a channel_announcement.
 	Funding  wire.OutPoint `cbor:"2,keyasint,omitzero"`
 	Capacity ln.Sat        `cbor:"3,keyasint,omitzero"`
-	// SpentAt does too, from format 8 on. The announcement is then repeated when its funding is spent.
+	// SpentAt does too. The announcement is then repeated when its funding is spent.
 	SpentAt int32 `cbor:"4,keyasint,omitzero"`
 }
 
@@ -124,6 +123,7 @@ func (s *store) Put(r record, decoded lnwire.Message, from origin) bool {
 		s.change(&s.node(m.Node).announcement, r.Message, m.Timestamp, from)
 		_, unsupported := m.Features.Unsupported(routable)
 		s.routes.Bar(m.Node, unsupported)
+		s.routes.SetRelaysMessages(m.Node, m.Features.Has(lnwire.OnionMessages))
 	}
 	return true
 }
@@ -278,8 +278,6 @@ func (s *store) Records(after cursor, reader origin) (records []record, next cur
 		case m.kind() == lnwire.TypeChannelAnnouncement:
 			r.Funding, r.Capacity = c.funding, c.capacity
 		case len(m.data) > 0:
-		case format.Active() < 8:
-			return
 		default:
 			r = record{Message: c.announcement.data, Funding: c.funding, Capacity: c.capacity, SpentAt: c.spentAt}
 		}

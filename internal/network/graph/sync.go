@@ -8,7 +8,7 @@ import (
 	"slices"
 	"time"
 
-	"harborlane.example/spliced/internal/lnwire"
+	"harborlane.example/spliced/internal/bolt/lnwire"
 )
 
 const (

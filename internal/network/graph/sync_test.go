@@ -14,11 +14,11 @@ import (
 	"github.com/btcsuite/btcd/chaincfg/v2"
 	"github.com/stretchr/testify/require"
 
-	"harborlane.example/spliced/internal/bolt3"
-	"harborlane.example/spliced/internal/ln"
-	"harborlane.example/spliced/internal/lnwire"
+	"harborlane.example/spliced/internal/base/ln"
+	"harborlane.example/spliced/internal/bolt/bolt3"
+	"harborlane.example/spliced/internal/bolt/lnwire"
+	"harborlane.example/spliced/internal/lab/sharedtest"
 	"harborlane.example/spliced/internal/network/graph/graphtest"
-	"harborlane.example/spliced/internal/sharedtest"
 )
 
 func TestRealGossipIsAcceptedAndPassedOnWhole(t *testing.T) {

@@ -8,8 +8,8 @@ import (
 
 	"github.com/btcsuite/btcd/btcec/v2"
 
-	"harborlane.example/spliced/internal/curve"
-	"harborlane.example/spliced/internal/lnwire"
+	"harborlane.example/spliced/internal/bolt/lnwire"
+	"harborlane.example/spliced/internal/crypto/curve"
 )
 
 // verifyBatch is how many of one peer's messages are verified before the next peer's turn.

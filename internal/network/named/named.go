@@ -7,7 +7,7 @@ import (
 	"maps"
 	"slices"
 
-	"harborlane.example/spliced/internal/ln"
+	"harborlane.example/spliced/internal/base/ln"
 )
 
 // DefaultRisk is the Risk of a peer whose entry in the settings gives none.

@@ -6,7 +6,7 @@ import (
 	"slices"
 	"sync"
 
-	"harborlane.example/spliced/internal/ln"
+	"harborlane.example/spliced/internal/base/ln"
 )
 
 // Direction is one end's offer to forward over a channel.
@@ -35,11 +35,13 @@ const self nodeIndex = 0
 
 // node keeps the edges that end at it, because a search goes from the payee back.
 type node struct {
-	in       []edge // sorted by channel
-	own      []edge // our channels to it
-	id       ln.NodeID
-	barred   bool
-	outgoing int32 // how many edges start at it
+	in     []edge // sorted by channel
+	own    []edge // our channels to it
+	id     ln.NodeID
+	barred bool
+	// relaysMessages says that it forwards onion messages.
+	relaysMessages bool
+	outgoing       int32 // how many edges start at it
 }
 
 // edge holds no pointer, so the collector does not scan the graph.
@@ -166,7 +168,7 @@ func (g *Graph) intern(id ln.NodeID) nodeIndex {
 
 // release frees a node's place once nothing refers to it.
 func (g *Graph) release(i nodeIndex) {
-	if n := &g.nodes[i]; i != self && len(n.in) == 0 && len(n.own) == 0 && n.outgoing == 0 && !n.barred {
+	if n := &g.nodes[i]; i != self && len(n.in) == 0 && len(n.own) == 0 && n.outgoing == 0 && !n.barred && !n.relaysMessages {
 		delete(g.index, n.id)
 		*n = node{}
 		g.vacant = append(g.vacant, i)

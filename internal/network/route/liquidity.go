@@ -4,7 +4,7 @@ import (
 	"math"
 	"time"
 
-	"harborlane.example/spliced/internal/ln"
+	"harborlane.example/spliced/internal/base/ln"
 )
 
 const (

@@ -13,8 +13,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"harborlane.example/spliced/internal/ln"
-	"harborlane.example/spliced/internal/sharedtest"
+	"harborlane.example/spliced/internal/base/ln"
+	"harborlane.example/spliced/internal/lab/sharedtest"
 )
 
 // mainnet is the real graph. Its nodes are numbered from the best connected on.

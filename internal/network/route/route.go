@@ -10,7 +10,7 @@ import (
 	"slices"
 	"time"
 
-	"harborlane.example/spliced/internal/ln"
+	"harborlane.example/spliced/internal/base/ln"
 )
 
 const (
@@ -20,6 +20,8 @@ const (
 	MaxParts = 16
 	// MinPart is the least that a payment is split into.
 	MinPart ln.Msat = 10_000_000
+	// minRest takes its place once parts wait at the payee. What is left must then fit into what those have left of the channels.
+	minRest ln.Msat = 1_000_000
 )
 
 // The ways in which a search fails.
@@ -31,13 +33,15 @@ var (
 	ErrNoRoom = fmt.Errorf("%w: our channels that lead there are offline, or cannot send that much", ErrNoRoute)
 )
 
-// Finder is what a payment needs of the graph. Neither method blocks.
+// Finder is what a payment needs of the graph. No method waits for a search.
 type Finder interface {
 	// Find calls done once, on any goroutine or before it returns. The paths deliver exactly q.Amount.
 	// Nobody may change q, or what it refers to, until then.
 	Find(q *Query, done func([]Path, error))
 	// Learn tells later searches how a part ended.
 	Learn(Result)
+	// Ends returns the nodes of a public channel, the lesser id first.
+	Ends(ln.ShortID) (ends [2]ln.NodeID, known bool)
 }
 
 // Path is the route of one part.
@@ -69,6 +73,8 @@ func (p Path) Delta() (blocks uint32) {
 type Query struct {
 	Payee ln.NodeID
 	Hints [][]ln.Hop
+	// HintLimits is empty, or has the limits of each hint.
+	HintLimits []HTLCLimits
 	// Amount is still to be delivered, and FeeLimit is for all the new paths together.
 	Amount, FeeLimit ln.Msat
 	// Negotiable says that a higher FeeLimit can be asked for, which is better than parts that are unlikely to arrive.
@@ -84,6 +90,9 @@ type Query struct {
 	// Failed is the payment's failures, oldest first. Unlike what other payments have taught, they are binding.
 	Failed []Result
 }
+
+// HTLCLimits bounds the amount of one HTLC.
+type HTLCLimits struct{ Min, Max ln.Msat }
 
 // Result is how one part ended.
 type Result struct {
@@ -124,3 +133,17 @@ func (f Inline) Find(q *Query, done func([]Path, error)) { done(f.Graph.Find(q, 
 
 // Learn implements Finder.
 func (f Inline) Learn(r Result) { f.Graph.Learn(f.Now(), r) }
+
+// Ends implements Finder, by a look at every channel.
+func (f Inline) Ends(channel ln.ShortID) (ends [2]ln.NodeID, known bool) {
+	f.Graph.mu.RLock()
+	defer f.Graph.mu.RUnlock()
+	for _, to := range f.Graph.nodes {
+		if i := slices.IndexFunc(to.in, func(e edge) bool { return e.channel == channel }); i >= 0 {
+			ends = [2]ln.NodeID{f.Graph.nodes[to.in[i].from].id, to.id}
+			slices.SortFunc(ends[:], func(a, b ln.NodeID) int { return slices.Compare(a[:], b[:]) })
+			return ends, true
+		}
+	}
+	return ends, false
+}

@@ -3,7 +3,7 @@ package route
 import (
 	"math"
 
-	"harborlane.example/spliced/internal/ln"
+	"harborlane.example/spliced/internal/base/ln"
 )
 
 // candidate is a path with what the search thought of it.
@@ -70,6 +70,8 @@ type search struct {
 	// shortOfRoom says that our own channels have cut some path of this query short.
 	shortOfRoom bool
 	runsLeft    int
+	// leastPart is the least that this query splits into.
+	leastPart ln.Msat
 
 	costs   []float64 // apart from labels, because most edges are dismissed on this alone
 	labels  []label

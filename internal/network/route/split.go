@@ -6,7 +6,7 @@ import (
 	"sync"
 	"time"
 
-	"harborlane.example/spliced/internal/ln"
+	"harborlane.example/spliced/internal/base/ln"
 )
 
 // maxRuns bounds the runs of Dijkstra's algorithm for one query, whatever its hints and failures.
@@ -28,10 +28,13 @@ func (g *Graph) Find(q *Query, now time.Time) ([]Path, error) {
 	if _, total := s.room(); total < q.Amount {
 		return nil, ErrNoRoom
 	}
-	s.runsLeft, s.shortOfRoom = maxRuns, false
+	s.runsLeft, s.shortOfRoom, s.leastPart = maxRuns, false, MinPart
+	if len(q.InFlight) > 0 {
+		s.leastPart = minRest
+	}
 	all, parts := limits{amount: q.Amount, fee: min(q.FeeLimit, ln.MaxMoney.Msat()), delta: q.MaxDelta}, min(max(q.MaxParts, 1), MaxParts)
 	paths := s.plan(all, parts, false)
-	if paths == nil && parts > 1 && q.Amount >= 2*MinPart { // Base fees and unequal routes cost a part more than its share.
+	if paths == nil && parts > 1 && q.Amount >= 2*s.leastPart { // Base fees and unequal routes cost a part more than its share.
 		s.open(g, q, secondsOf(now))
 		paths = s.plan(all, parts, true)
 	}
@@ -112,7 +115,7 @@ func (s *search) grow(c *candidate, most ln.Msat) bool {
 func (s *search) nextPart(left limits, parts int, lavish bool) (whole, best *candidate) {
 	whole = s.bestPath(left)
 	best = whole
-	for share := ln.Msat(2); share <= ln.Msat(parts) && left.amount/share >= MinPart; share *= 2 {
+	for share := ln.Msat(2); share <= ln.Msat(parts) && left.amount/share >= s.leastPart; share *= 2 {
 		part := limits{amount: left.amount / share, fee: left.fee / share, delta: left.delta}
 		if lavish {
 			part.fee = left.fee

@@ -3,7 +3,7 @@ package route
 import (
 	"slices"
 
-	"harborlane.example/spliced/internal/ln"
+	"harborlane.example/spliced/internal/base/ln"
 )
 
 // view is the graph as one payment sees it: with its hints, its parts and its failures. A node that those touch is copied first,
@@ -23,8 +23,12 @@ type view struct {
 func (v *view) open(g *Graph, q *Query, now seconds) {
 	*v = view{graph: g, now: now, payee: q.Payee, hinted: map[ln.NodeID]nodeIndex{}, copies: map[nodeIndex]*node{}, arena: v.arena[:0], peers: g.peers}
 	v.addDirect(q.Direct)
-	for _, hint := range q.Hints {
-		v.addHint(hint)
+	for i, hint := range q.Hints {
+		limits := HTLCLimits{Max: ln.MaxMoney.Msat()}
+		if i < len(q.HintLimits) {
+			limits = q.HintLimits[i]
+		}
+		v.addHint(hint, limits)
 	}
 	for _, part := range q.InFlight {
 		v.addInFlight(part)
@@ -104,12 +108,12 @@ func (v *view) addDirect(rooms []ln.Msat) {
 }
 
 // addHint believes that a hinted channel can carry the payment. If the channel is public, its signed terms stand.
-func (v *view) addHint(hint []ln.Hop) {
+func (v *view) addHint(hint []ln.Hop, limits HTLCLimits) {
 	to := v.intern(v.payee)
 	for _, hop := range slices.Backward(hint) {
 		from := v.intern(hop.Node)
 		if at, public := v.node(to).position(from, hop.Channel); !public && from != self && to != self {
-			e := edge{from: from, channel: hop.Channel, maxHTLC: ln.MaxMoney.Msat(), liquidity: knownLiquidity(ln.MaxMoney.Msat())}
+			e := edge{from: from, channel: hop.Channel, minHTLC: limits.Min, maxHTLC: limits.Max, liquidity: knownLiquidity(ln.MaxMoney.Msat())}
 			e.setPolicy(hop.Policy)
 			end := v.writable(to)
 			end.in = slices.Insert(end.in, at, e)

@@ -95,6 +95,11 @@ func (w *Writer) WriteDurably(fd uintptr, p []byte, offset int64) (int, error) {
 	}
 }
 
+// Extend makes a file longer, which an asynchronous write cannot. The new part reads as zeros.
+func (*Writer) Extend(fd uintptr, from, to int64) error {
+	return os.NewSyscallError("fallocate", unix.Fallocate(int(fd), 0, from, to-from))
+}
+
 // await returns the result of the request under way. The event only says when to look for it.
 func (w *Writer) await() (int64, error) {
 	for {

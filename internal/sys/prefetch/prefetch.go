@@ -23,9 +23,12 @@ func load(from unsafe.Pointer, size uintptr) {
 }
 
 // Value loads what p points to, unless it is nil.
-func Value[T any](p *T) {
+func Value[T any](p *T) { Head(p, most) }
+
+// Head is Value for no more than the first so many bytes.
+func Head[T any](p *T, size uintptr) {
 	if p != nil {
-		load(unsafe.Pointer(p), unsafe.Sizeof(*p))
+		load(unsafe.Pointer(p), min(unsafe.Sizeof(*p), size))
 	}
 }
 

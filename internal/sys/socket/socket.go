@@ -73,3 +73,8 @@ func Listen(addr string) (net.Listener, error) {
 	}
 	return pollListener(l), nil
 }
+
+// DialShallow makes a TCP connection whose writes block once the kernel has a little that it cannot send yet, so that the caller can see its queue.
+func DialShallow(ctx context.Context, addr string) (net.Conn, error) {
+	return (&net.Dialer{Control: limitUnsent}).DialContext(ctx, "tcp", addr)
+}

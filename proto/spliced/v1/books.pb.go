@@ -270,8 +270,10 @@ type Entry struct {
 	ExternalId     string `protobuf:"bytes,15,opt,name=external_id,json=externalId,proto3" json:"external_id,omitempty"`
 	// The change in what a close may have cost a restored node, beyond its known losses.
 	PossibleLossMsat int64 `protobuf:"varint,16,opt,name=possible_loss_msat,json=possibleLossMsat,proto3" json:"possible_loss_msat,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The token whose key idempotency_key is. It is empty for the admin's, and for a key that all tokens share.
+	KeyOwner      string `protobuf:"bytes,30,opt,name=key_owner,json=keyOwner,proto3" json:"key_owner,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Entry) Reset() {
@@ -416,6 +418,13 @@ func (x *Entry) GetPossibleLossMsat() int64 {
 	return 0
 }
 
+func (x *Entry) GetKeyOwner() string {
+	if x != nil {
+		return x.KeyOwner
+	}
+	return ""
+}
+
 // Reconciliation sets the sums of the entries against balances that were read apart from them.
 type Reconciliation struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
@@ -530,6 +539,289 @@ func (x *Reconciliation) GetClosingChannelsMsat() int64 {
 	return 0
 }
 
+// The period includes its start and not its end. Either may be left out. Forwarding fees are booked by the hour.
+type GetReportRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	From  *timestamppb.Timestamp `protobuf:"bytes,1,opt,name=from,proto3" json:"from,omitempty"`
+	Until *timestamppb.Timestamp `protobuf:"bytes,2,opt,name=until,proto3" json:"until,omitempty"`
+	// A channel is dormant if it has had no settled payment or splice since then. The default is 30 days ago.
+	IdleSince     *timestamppb.Timestamp `protobuf:"bytes,3,opt,name=idle_since,json=idleSince,proto3" json:"idle_since,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetReportRequest) Reset() {
+	*x = GetReportRequest{}
+	mi := &file_spliced_v1_books_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetReportRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetReportRequest) ProtoMessage() {}
+
+func (x *GetReportRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_spliced_v1_books_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetReportRequest.ProtoReflect.Descriptor instead.
+func (*GetReportRequest) Descriptor() ([]byte, []int) {
+	return file_spliced_v1_books_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *GetReportRequest) GetFrom() *timestamppb.Timestamp {
+	if x != nil {
+		return x.From
+	}
+	return nil
+}
+
+func (x *GetReportRequest) GetUntil() *timestamppb.Timestamp {
+	if x != nil {
+		return x.Until
+	}
+	return nil
+}
+
+func (x *GetReportRequest) GetIdleSince() *timestamppb.Timestamp {
+	if x != nil {
+		return x.IdleSince
+	}
+	return nil
+}
+
+type GetReportResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The sum of the next three.
+	IncomeMsat         int64 `protobuf:"varint,1,opt,name=income_msat,json=incomeMsat,proto3" json:"income_msat,omitempty"`
+	ForwardingFeesMsat int64 `protobuf:"varint,2,opt,name=forwarding_fees_msat,json=forwardingFeesMsat,proto3" json:"forwarding_fees_msat,omitempty"`
+	OpeningFeesMsat    int64 `protobuf:"varint,3,opt,name=opening_fees_msat,json=openingFeesMsat,proto3" json:"opening_fees_msat,omitempty"`
+	CapacitySalesMsat  int64 `protobuf:"varint,4,opt,name=capacity_sales_msat,json=capacitySalesMsat,proto3" json:"capacity_sales_msat,omitempty"`
+	// The sum of the next five.
+	ChainFeesMsat int64 `protobuf:"varint,5,opt,name=chain_fees_msat,json=chainFeesMsat,proto3" json:"chain_fees_msat,omitempty"`
+	// For new channels, and for CPFP children.
+	FundingFeesMsat int64 `protobuf:"varint,6,opt,name=funding_fees_msat,json=fundingFeesMsat,proto3" json:"funding_fees_msat,omitempty"`
+	// For the node's own splices, and for the part of each settlement that no splice paid.
+	SpliceFeesMsat     int64 `protobuf:"varint,7,opt,name=splice_fees_msat,json=spliceFeesMsat,proto3" json:"splice_fees_msat,omitempty"`
+	SettlementFeesMsat int64 `protobuf:"varint,8,opt,name=settlement_fees_msat,json=settlementFeesMsat,proto3" json:"settlement_fees_msat,omitempty"`
+	CloseFeesMsat      int64 `protobuf:"varint,9,opt,name=close_fees_msat,json=closeFeesMsat,proto3" json:"close_fees_msat,omitempty"`
+	WithdrawalFeesMsat int64 `protobuf:"varint,10,opt,name=withdrawal_fees_msat,json=withdrawalFeesMsat,proto3" json:"withdrawal_fees_msat,omitempty"`
+	// What other nodes were paid for routing and for capacity.
+	LightningFeesMsat int64 `protobuf:"varint,11,opt,name=lightning_fees_msat,json=lightningFeesMsat,proto3" json:"lightning_fees_msat,omitempty"`
+	// Net of gains.
+	LossesMsat int64 `protobuf:"varint,12,opt,name=losses_msat,json=lossesMsat,proto3" json:"losses_msat,omitempty"`
+	// The income, less all fees and losses.
+	NetMsat       int64 `protobuf:"varint,13,opt,name=net_msat,json=netMsat,proto3" json:"net_msat,omitempty"`
+	Forwards      int64 `protobuf:"varint,14,opt,name=forwards,proto3" json:"forwards,omitempty"`
+	ForwardedMsat int64 `protobuf:"varint,15,opt,name=forwarded_msat,json=forwardedMsat,proto3" json:"forwarded_msat,omitempty"`
+	// The period's settlements that are mined, the splices in them, and their size divided by those splices.
+	Settlements     int64   `protobuf:"varint,16,opt,name=settlements,proto3" json:"settlements,omitempty"`
+	Splices         int64   `protobuf:"varint,17,opt,name=splices,proto3" json:"splices,omitempty"`
+	VbytesPerSplice float64 `protobuf:"fixed64,18,opt,name=vbytes_per_splice,json=vbytesPerSplice,proto3" json:"vbytes_per_splice,omitempty"`
+	// Our balance in the open channels now, and in the dormant ones among them.
+	OpenChannels    int64 `protobuf:"varint,19,opt,name=open_channels,json=openChannels,proto3" json:"open_channels,omitempty"`
+	LocalMsat       int64 `protobuf:"varint,20,opt,name=local_msat,json=localMsat,proto3" json:"local_msat,omitempty"`
+	DormantChannels int64 `protobuf:"varint,21,opt,name=dormant_channels,json=dormantChannels,proto3" json:"dormant_channels,omitempty"`
+	DormantMsat     int64 `protobuf:"varint,22,opt,name=dormant_msat,json=dormantMsat,proto3" json:"dormant_msat,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *GetReportResponse) Reset() {
+	*x = GetReportResponse{}
+	mi := &file_spliced_v1_books_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetReportResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetReportResponse) ProtoMessage() {}
+
+func (x *GetReportResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_spliced_v1_books_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetReportResponse.ProtoReflect.Descriptor instead.
+func (*GetReportResponse) Descriptor() ([]byte, []int) {
+	return file_spliced_v1_books_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *GetReportResponse) GetIncomeMsat() int64 {
+	if x != nil {
+		return x.IncomeMsat
+	}
+	return 0
+}
+
+func (x *GetReportResponse) GetForwardingFeesMsat() int64 {
+	if x != nil {
+		return x.ForwardingFeesMsat
+	}
+	return 0
+}
+
+func (x *GetReportResponse) GetOpeningFeesMsat() int64 {
+	if x != nil {
+		return x.OpeningFeesMsat
+	}
+	return 0
+}
+
+func (x *GetReportResponse) GetCapacitySalesMsat() int64 {
+	if x != nil {
+		return x.CapacitySalesMsat
+	}
+	return 0
+}
+
+func (x *GetReportResponse) GetChainFeesMsat() int64 {
+	if x != nil {
+		return x.ChainFeesMsat
+	}
+	return 0
+}
+
+func (x *GetReportResponse) GetFundingFeesMsat() int64 {
+	if x != nil {
+		return x.FundingFeesMsat
+	}
+	return 0
+}
+
+func (x *GetReportResponse) GetSpliceFeesMsat() int64 {
+	if x != nil {
+		return x.SpliceFeesMsat
+	}
+	return 0
+}
+
+func (x *GetReportResponse) GetSettlementFeesMsat() int64 {
+	if x != nil {
+		return x.SettlementFeesMsat
+	}
+	return 0
+}
+
+func (x *GetReportResponse) GetCloseFeesMsat() int64 {
+	if x != nil {
+		return x.CloseFeesMsat
+	}
+	return 0
+}
+
+func (x *GetReportResponse) GetWithdrawalFeesMsat() int64 {
+	if x != nil {
+		return x.WithdrawalFeesMsat
+	}
+	return 0
+}
+
+func (x *GetReportResponse) GetLightningFeesMsat() int64 {
+	if x != nil {
+		return x.LightningFeesMsat
+	}
+	return 0
+}
+
+func (x *GetReportResponse) GetLossesMsat() int64 {
+	if x != nil {
+		return x.LossesMsat
+	}
+	return 0
+}
+
+func (x *GetReportResponse) GetNetMsat() int64 {
+	if x != nil {
+		return x.NetMsat
+	}
+	return 0
+}
+
+func (x *GetReportResponse) GetForwards() int64 {
+	if x != nil {
+		return x.Forwards
+	}
+	return 0
+}
+
+func (x *GetReportResponse) GetForwardedMsat() int64 {
+	if x != nil {
+		return x.ForwardedMsat
+	}
+	return 0
+}
+
+func (x *GetReportResponse) GetSettlements() int64 {
+	if x != nil {
+		return x.Settlements
+	}
+	return 0
+}
+
+func (x *GetReportResponse) GetSplices() int64 {
+	if x != nil {
+		return x.Splices
+	}
+	return 0
+}
+
+func (x *GetReportResponse) GetVbytesPerSplice() float64 {
+	if x != nil {
+		return x.VbytesPerSplice
+	}
+	return 0
+}
+
+func (x *GetReportResponse) GetOpenChannels() int64 {
+	if x != nil {
+		return x.OpenChannels
+	}
+	return 0
+}
+
+func (x *GetReportResponse) GetLocalMsat() int64 {
+	if x != nil {
+		return x.LocalMsat
+	}
+	return 0
+}
+
+func (x *GetReportResponse) GetDormantChannels() int64 {
+	if x != nil {
+		return x.DormantChannels
+	}
+	return 0
+}
+
+func (x *GetReportResponse) GetDormantMsat() int64 {
+	if x != nil {
+		return x.DormantMsat
+	}
+	return 0
+}
+
 var File_spliced_v1_books_proto protoreflect.FileDescriptor
 
 const file_spliced_v1_books_proto_rawDesc = "" +
@@ -541,7 +833,7 @@ const file_spliced_v1_books_proto_rawDesc = "" +
 	"\x05until\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\x05until\"\x86\x01\n" +
 	"\x13ExportBooksResponse\x12+\n" +
 	"\aentries\x18\x01 \x03(\v2\x11.spliced.v1.EntryR\aentries\x12B\n" +
-	"\x0ereconciliation\x18\x02 \x01(\v2\x1a.spliced.v1.ReconciliationR\x0ereconciliation\"\xae\x04\n" +
+	"\x0ereconciliation\x18\x02 \x01(\v2\x1a.spliced.v1.ReconciliationR\x0ereconciliation\"\xcb\x04\n" +
 	"\x05Entry\x12*\n" +
 	"\x02at\x18\x01 \x01(\v2\x1a.google.protobuf.TimestampR\x02at\x12)\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x15.spliced.v1.EntryKindR\x04kind\x12\x18\n" +
@@ -562,7 +854,8 @@ const file_spliced_v1_books_proto_rawDesc = "" +
 	"\x0fidempotency_key\x18\x0e \x01(\tR\x0eidempotencyKey\x12\x1f\n" +
 	"\vexternal_id\x18\x0f \x01(\tR\n" +
 	"externalId\x12,\n" +
-	"\x12possible_loss_msat\x18\x10 \x01(\x03R\x10possibleLossMsat\"\xb1\x03\n" +
+	"\x12possible_loss_msat\x18\x10 \x01(\x03R\x10possibleLossMsat\x12\x1b\n" +
+	"\tkey_owner\x18\x1e \x01(\tR\bkeyOwner\"\xb1\x03\n" +
 	"\x0eReconciliation\x12!\n" +
 	"\fblock_height\x18\x01 \x01(\x05R\vblockHeight\x12\x1f\n" +
 	"\vwallet_msat\x18\x02 \x01(\x03R\n" +
@@ -573,7 +866,39 @@ const file_spliced_v1_books_proto_rawDesc = "" +
 	"\x13opening_wallet_msat\x18\x06 \x01(\x03R\x11openingWalletMsat\x122\n" +
 	"\x15opening_channels_msat\x18\a \x01(\x03R\x13openingChannelsMsat\x12.\n" +
 	"\x13closing_wallet_msat\x18\b \x01(\x03R\x11closingWalletMsat\x122\n" +
-	"\x15closing_channels_msat\x18\t \x01(\x03R\x13closingChannelsMsat*\x8a\x04\n" +
+	"\x15closing_channels_msat\x18\t \x01(\x03R\x13closingChannelsMsat\"\xaf\x01\n" +
+	"\x10GetReportRequest\x12.\n" +
+	"\x04from\x18\x01 \x01(\v2\x1a.google.protobuf.TimestampR\x04from\x120\n" +
+	"\x05until\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\x05until\x129\n" +
+	"\n" +
+	"idle_since\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\tidleSince\"\xf5\x06\n" +
+	"\x11GetReportResponse\x12\x1f\n" +
+	"\vincome_msat\x18\x01 \x01(\x03R\n" +
+	"incomeMsat\x120\n" +
+	"\x14forwarding_fees_msat\x18\x02 \x01(\x03R\x12forwardingFeesMsat\x12*\n" +
+	"\x11opening_fees_msat\x18\x03 \x01(\x03R\x0fopeningFeesMsat\x12.\n" +
+	"\x13capacity_sales_msat\x18\x04 \x01(\x03R\x11capacitySalesMsat\x12&\n" +
+	"\x0fchain_fees_msat\x18\x05 \x01(\x03R\rchainFeesMsat\x12*\n" +
+	"\x11funding_fees_msat\x18\x06 \x01(\x03R\x0ffundingFeesMsat\x12(\n" +
+	"\x10splice_fees_msat\x18\a \x01(\x03R\x0espliceFeesMsat\x120\n" +
+	"\x14settlement_fees_msat\x18\b \x01(\x03R\x12settlementFeesMsat\x12&\n" +
+	"\x0fclose_fees_msat\x18\t \x01(\x03R\rcloseFeesMsat\x120\n" +
+	"\x14withdrawal_fees_msat\x18\n" +
+	" \x01(\x03R\x12withdrawalFeesMsat\x12.\n" +
+	"\x13lightning_fees_msat\x18\v \x01(\x03R\x11lightningFeesMsat\x12\x1f\n" +
+	"\vlosses_msat\x18\f \x01(\x03R\n" +
+	"lossesMsat\x12\x19\n" +
+	"\bnet_msat\x18\r \x01(\x03R\anetMsat\x12\x1a\n" +
+	"\bforwards\x18\x0e \x01(\x03R\bforwards\x12%\n" +
+	"\x0eforwarded_msat\x18\x0f \x01(\x03R\rforwardedMsat\x12 \n" +
+	"\vsettlements\x18\x10 \x01(\x03R\vsettlements\x12\x18\n" +
+	"\asplices\x18\x11 \x01(\x03R\asplices\x12*\n" +
+	"\x11vbytes_per_splice\x18\x12 \x01(\x01R\x0fvbytesPerSplice\x12#\n" +
+	"\ropen_channels\x18\x13 \x01(\x03R\fopenChannels\x12\x1d\n" +
+	"\n" +
+	"local_msat\x18\x14 \x01(\x03R\tlocalMsat\x12)\n" +
+	"\x10dormant_channels\x18\x15 \x01(\x03R\x0fdormantChannels\x12!\n" +
+	"\fdormant_msat\x18\x16 \x01(\x03R\vdormantMsat*\x8a\x04\n" +
 	"\tEntryKind\x12\x1a\n" +
 	"\x16ENTRY_KIND_UNSPECIFIED\x10\x00\x12\x16\n" +
 	"\x12ENTRY_KIND_DEPOSIT\x10\x01\x12\x19\n" +
@@ -610,27 +935,32 @@ func file_spliced_v1_books_proto_rawDescGZIP() []byte {
 }
 
 var file_spliced_v1_books_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_spliced_v1_books_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
+var file_spliced_v1_books_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_spliced_v1_books_proto_goTypes = []any{
 	(EntryKind)(0),                // 0: spliced.v1.EntryKind
 	(*ExportBooksRequest)(nil),    // 1: spliced.v1.ExportBooksRequest
 	(*ExportBooksResponse)(nil),   // 2: spliced.v1.ExportBooksResponse
 	(*Entry)(nil),                 // 3: spliced.v1.Entry
 	(*Reconciliation)(nil),        // 4: spliced.v1.Reconciliation
-	(*timestamppb.Timestamp)(nil), // 5: google.protobuf.Timestamp
+	(*GetReportRequest)(nil),      // 5: spliced.v1.GetReportRequest
+	(*GetReportResponse)(nil),     // 6: spliced.v1.GetReportResponse
+	(*timestamppb.Timestamp)(nil), // 7: google.protobuf.Timestamp
 }
 var file_spliced_v1_books_proto_depIdxs = []int32{
-	5, // 0: spliced.v1.ExportBooksRequest.from:type_name -> google.protobuf.Timestamp
-	5, // 1: spliced.v1.ExportBooksRequest.until:type_name -> google.protobuf.Timestamp
+	7, // 0: spliced.v1.ExportBooksRequest.from:type_name -> google.protobuf.Timestamp
+	7, // 1: spliced.v1.ExportBooksRequest.until:type_name -> google.protobuf.Timestamp
 	3, // 2: spliced.v1.ExportBooksResponse.entries:type_name -> spliced.v1.Entry
 	4, // 3: spliced.v1.ExportBooksResponse.reconciliation:type_name -> spliced.v1.Reconciliation
-	5, // 4: spliced.v1.Entry.at:type_name -> google.protobuf.Timestamp
+	7, // 4: spliced.v1.Entry.at:type_name -> google.protobuf.Timestamp
 	0, // 5: spliced.v1.Entry.kind:type_name -> spliced.v1.EntryKind
-	6, // [6:6] is the sub-list for method output_type
-	6, // [6:6] is the sub-list for method input_type
-	6, // [6:6] is the sub-list for extension type_name
-	6, // [6:6] is the sub-list for extension extendee
-	0, // [0:6] is the sub-list for field type_name
+	7, // 6: spliced.v1.GetReportRequest.from:type_name -> google.protobuf.Timestamp
+	7, // 7: spliced.v1.GetReportRequest.until:type_name -> google.protobuf.Timestamp
+	7, // 8: spliced.v1.GetReportRequest.idle_since:type_name -> google.protobuf.Timestamp
+	9, // [9:9] is the sub-list for method output_type
+	9, // [9:9] is the sub-list for method input_type
+	9, // [9:9] is the sub-list for extension type_name
+	9, // [9:9] is the sub-list for extension extendee
+	0, // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_spliced_v1_books_proto_init() }
@@ -644,7 +974,7 @@ func file_spliced_v1_books_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_spliced_v1_books_proto_rawDesc), len(file_spliced_v1_books_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   4,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1634,6 +1634,155 @@ func (x *OverrideRestartResponse) GetGroups() int32 {
 	return 0
 }
 
+type ReloadPricesRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReloadPricesRequest) Reset() {
+	*x = ReloadPricesRequest{}
+	mi := &file_spliced_v1_cluster_proto_msgTypes[27]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReloadPricesRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReloadPricesRequest) ProtoMessage() {}
+
+func (x *ReloadPricesRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_spliced_v1_cluster_proto_msgTypes[27]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReloadPricesRequest.ProtoReflect.Descriptor instead.
+func (*ReloadPricesRequest) Descriptor() ([]byte, []int) {
+	return file_spliced_v1_cluster_proto_rawDescGZIP(), []int{27}
+}
+
+type ReloadPricesResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Forwarding    *Price                 `protobuf:"bytes,1,opt,name=forwarding,proto3" json:"forwarding,omitempty"`
+	Trampoline    *Price                 `protobuf:"bytes,2,opt,name=trampoline,proto3" json:"trampoline,omitempty"`
+	Liquidity     *Price                 `protobuf:"bytes,3,opt,name=liquidity,proto3" json:"liquidity,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReloadPricesResponse) Reset() {
+	*x = ReloadPricesResponse{}
+	mi := &file_spliced_v1_cluster_proto_msgTypes[28]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReloadPricesResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReloadPricesResponse) ProtoMessage() {}
+
+func (x *ReloadPricesResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_spliced_v1_cluster_proto_msgTypes[28]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReloadPricesResponse.ProtoReflect.Descriptor instead.
+func (*ReloadPricesResponse) Descriptor() ([]byte, []int) {
+	return file_spliced_v1_cluster_proto_rawDescGZIP(), []int{28}
+}
+
+func (x *ReloadPricesResponse) GetForwarding() *Price {
+	if x != nil {
+		return x.Forwarding
+	}
+	return nil
+}
+
+func (x *ReloadPricesResponse) GetTrampoline() *Price {
+	if x != nil {
+		return x.Trampoline
+	}
+	return nil
+}
+
+func (x *ReloadPricesResponse) GetLiquidity() *Price {
+	if x != nil {
+		return x.Liquidity
+	}
+	return nil
+}
+
+type Price struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// For liquidity, this is the least fee.
+	BaseMsat      int64  `protobuf:"varint,1,opt,name=base_msat,json=baseMsat,proto3" json:"base_msat,omitempty"`
+	Ppm           uint32 `protobuf:"varint,2,opt,name=ppm,proto3" json:"ppm,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Price) Reset() {
+	*x = Price{}
+	mi := &file_spliced_v1_cluster_proto_msgTypes[29]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Price) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Price) ProtoMessage() {}
+
+func (x *Price) ProtoReflect() protoreflect.Message {
+	mi := &file_spliced_v1_cluster_proto_msgTypes[29]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Price.ProtoReflect.Descriptor instead.
+func (*Price) Descriptor() ([]byte, []int) {
+	return file_spliced_v1_cluster_proto_rawDescGZIP(), []int{29}
+}
+
+func (x *Price) GetBaseMsat() int64 {
+	if x != nil {
+		return x.BaseMsat
+	}
+	return 0
+}
+
+func (x *Price) GetPpm() uint32 {
+	if x != nil {
+		return x.Ppm
+	}
+	return 0
+}
+
 var File_spliced_v1_cluster_proto protoreflect.FileDescriptor
 
 const file_spliced_v1_cluster_proto_rawDesc = "" +
@@ -1752,7 +1901,19 @@ const file_spliced_v1_cluster_proto_rawDesc = "" +
 	"\x16OverrideRestartRequest\x12/\n" +
 	"\x14this_disk_is_current\x18\x01 \x01(\bR\x11thisDiskIsCurrent\"1\n" +
 	"\x17OverrideRestartResponse\x12\x16\n" +
-	"\x06groups\x18\x01 \x01(\x05R\x06groupsB7Z5harborlane.example/spliced/proto/spliced/v1;splicedv1b\x06proto3"
+	"\x06groups\x18\x01 \x01(\x05R\x06groups\"\x15\n" +
+	"\x13ReloadPricesRequest\"\xad\x01\n" +
+	"\x14ReloadPricesResponse\x121\n" +
+	"\n" +
+	"forwarding\x18\x01 \x01(\v2\x11.spliced.v1.PriceR\n" +
+	"forwarding\x121\n" +
+	"\n" +
+	"trampoline\x18\x02 \x01(\v2\x11.spliced.v1.PriceR\n" +
+	"trampoline\x12/\n" +
+	"\tliquidity\x18\x03 \x01(\v2\x11.spliced.v1.PriceR\tliquidity\"6\n" +
+	"\x05Price\x12\x1b\n" +
+	"\tbase_msat\x18\x01 \x01(\x03R\bbaseMsat\x12\x10\n" +
+	"\x03ppm\x18\x02 \x01(\rR\x03ppmB7Z5harborlane.example/spliced/proto/spliced/v1;splicedv1b\x06proto3"
 
 var (
 	file_spliced_v1_cluster_proto_rawDescOnce sync.Once
@@ -1766,7 +1927,7 @@ func file_spliced_v1_cluster_proto_rawDescGZIP() []byte {
 	return file_spliced_v1_cluster_proto_rawDescData
 }
 
-var file_spliced_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
+var file_spliced_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
 var file_spliced_v1_cluster_proto_goTypes = []any{
 	(*Machine)(nil),                 // 0: spliced.v1.Machine
 	(*Group)(nil),                   // 1: spliced.v1.Group
@@ -1795,11 +1956,14 @@ var file_spliced_v1_cluster_proto_goTypes = []any{
 	(*CancelMoveResponse)(nil),      // 24: spliced.v1.CancelMoveResponse
 	(*OverrideRestartRequest)(nil),  // 25: spliced.v1.OverrideRestartRequest
 	(*OverrideRestartResponse)(nil), // 26: spliced.v1.OverrideRestartResponse
-	(*timestamppb.Timestamp)(nil),   // 27: google.protobuf.Timestamp
+	(*ReloadPricesRequest)(nil),     // 27: spliced.v1.ReloadPricesRequest
+	(*ReloadPricesResponse)(nil),    // 28: spliced.v1.ReloadPricesResponse
+	(*Price)(nil),                   // 29: spliced.v1.Price
+	(*timestamppb.Timestamp)(nil),   // 30: google.protobuf.Timestamp
 }
 var file_spliced_v1_cluster_proto_depIdxs = []int32{
-	27, // 0: spliced.v1.Move.began_at:type_name -> google.protobuf.Timestamp
-	27, // 1: spliced.v1.Move.ended_at:type_name -> google.protobuf.Timestamp
+	30, // 0: spliced.v1.Move.began_at:type_name -> google.protobuf.Timestamp
+	30, // 1: spliced.v1.Move.ended_at:type_name -> google.protobuf.Timestamp
 	0,  // 2: spliced.v1.GetClusterResponse.machines:type_name -> spliced.v1.Machine
 	1,  // 3: spliced.v1.GetClusterResponse.groups:type_name -> spliced.v1.Group
 	3,  // 4: spliced.v1.GetClusterResponse.placement:type_name -> spliced.v1.Placement
@@ -1811,11 +1975,14 @@ var file_spliced_v1_cluster_proto_depIdxs = []int32{
 	2,  // 10: spliced.v1.MergeShardsResponse.move:type_name -> spliced.v1.Move
 	2,  // 11: spliced.v1.ListMovesResponse.moves:type_name -> spliced.v1.Move
 	2,  // 12: spliced.v1.CancelMoveResponse.move:type_name -> spliced.v1.Move
-	13, // [13:13] is the sub-list for method output_type
-	13, // [13:13] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	29, // 13: spliced.v1.ReloadPricesResponse.forwarding:type_name -> spliced.v1.Price
+	29, // 14: spliced.v1.ReloadPricesResponse.trampoline:type_name -> spliced.v1.Price
+	29, // 15: spliced.v1.ReloadPricesResponse.liquidity:type_name -> spliced.v1.Price
+	16, // [16:16] is the sub-list for method output_type
+	16, // [16:16] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_spliced_v1_cluster_proto_init() }
@@ -1834,7 +2001,7 @@ func file_spliced_v1_cluster_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_spliced_v1_cluster_proto_rawDesc), len(file_spliced_v1_cluster_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   27,
+			NumMessages:   30,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -9,6 +9,7 @@ package splicedv1
 import (
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
+	timestamppb "google.golang.org/protobuf/types/known/timestamppb"
 	reflect "reflect"
 	sync "sync"
 	unsafe "unsafe"
@@ -23,7 +24,7 @@ const (
 
 type DecodeDestinationRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// A BOLT 11 invoice, a Lightning address, an LNURL, a bitcoin: URI or a Bitcoin address.
+	// A BOLT 11 invoice, a BOLT 12 offer, a Lightning address, an LNURL, a web link with one in its lightning parameter, a bitcoin: URI or a Bitcoin address.
 	Destination   string `protobuf:"bytes,1,opt,name=destination,proto3" json:"destination,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -66,7 +67,7 @@ func (x *DecodeDestinationRequest) GetDestination() string {
 	return ""
 }
 
-// DecodeDestinationResponse has at least one of its first three fields. They are alternatives, so pay only one.
+// DecodeDestinationResponse has at least one of invoice, lightning_address, offer and bitcoin_address. They are alternatives, so pay only one.
 type DecodeDestinationResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// For PayInvoice.
@@ -78,9 +79,12 @@ type DecodeDestinationResponse struct {
 	// What to pay over Lightning, and what to pay on chain. Zero if the destination does not say.
 	AmountMsat       int64 `protobuf:"varint,4,opt,name=amount_msat,json=amountMsat,proto3" json:"amount_msat,omitempty"`
 	OnChainAmountSat int64 `protobuf:"varint,5,opt,name=on_chain_amount_sat,json=onChainAmountSat,proto3" json:"on_chain_amount_sat,omitempty"`
-	// The payee wrote these two. The description is a URI's message, or else the invoice's description.
-	Label         string `protobuf:"bytes,6,opt,name=label,proto3" json:"label,omitempty"`
-	Description   string `protobuf:"bytes,7,opt,name=description,proto3" json:"description,omitempty"`
+	// The payee wrote these two, and the node has made them safe to show. The description is a URI's message, or else the invoice's or the offer's.
+	Label       string `protobuf:"bytes,6,opt,name=label,proto3" json:"label,omitempty"`
+	Description string `protobuf:"bytes,7,opt,name=description,proto3" json:"description,omitempty"`
+	// For PayOffer. If it is the only way over Lightning, amount_msat is its price for one item.
+	Offer         string      `protobuf:"bytes,10,opt,name=offer,proto3" json:"offer,omitempty"`
+	OfferTerms    *OfferTerms `protobuf:"bytes,11,opt,name=offer_terms,json=offerTerms,proto3" json:"offer_terms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -164,6 +168,109 @@ func (x *DecodeDestinationResponse) GetDescription() string {
 	return ""
 }
 
+func (x *DecodeDestinationResponse) GetOffer() string {
+	if x != nil {
+		return x.Offer
+	}
+	return ""
+}
+
+func (x *DecodeDestinationResponse) GetOfferTerms() *OfferTerms {
+	if x != nil {
+		return x.OfferTerms
+	}
+	return nil
+}
+
+// OfferTerms is what else a BOLT 12 offer says. Its texts have been made safe to show.
+type OfferTerms struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Whom it claims to be from. Nothing proves that.
+	Issuer string `protobuf:"bytes,1,opt,name=issuer,proto3" json:"issuer,omitempty"`
+	// The key that signs its invoices. Empty if it names none.
+	IssuerId string `protobuf:"bytes,2,opt,name=issuer_id,json=issuerId,proto3" json:"issuer_id,omitempty"`
+	// Set if it is priced in another currency: the ISO 4217 code, and the price in its smallest unit, such as cents.
+	Currency       string `protobuf:"bytes,3,opt,name=currency,proto3" json:"currency,omitempty"`
+	CurrencyAmount uint64 `protobuf:"varint,4,opt,name=currency_amount,json=currencyAmount,proto3" json:"currency_amount,omitempty"`
+	// Set if several items can be bought at once. Zero is no limit.
+	MaxQuantity   *uint64                `protobuf:"varint,5,opt,name=max_quantity,json=maxQuantity,proto3,oneof" json:"max_quantity,omitempty"`
+	ExpiresAt     *timestamppb.Timestamp `protobuf:"bytes,6,opt,name=expires_at,json=expiresAt,proto3" json:"expires_at,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *OfferTerms) Reset() {
+	*x = OfferTerms{}
+	mi := &file_spliced_v1_destinations_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *OfferTerms) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*OfferTerms) ProtoMessage() {}
+
+func (x *OfferTerms) ProtoReflect() protoreflect.Message {
+	mi := &file_spliced_v1_destinations_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use OfferTerms.ProtoReflect.Descriptor instead.
+func (*OfferTerms) Descriptor() ([]byte, []int) {
+	return file_spliced_v1_destinations_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *OfferTerms) GetIssuer() string {
+	if x != nil {
+		return x.Issuer
+	}
+	return ""
+}
+
+func (x *OfferTerms) GetIssuerId() string {
+	if x != nil {
+		return x.IssuerId
+	}
+	return ""
+}
+
+func (x *OfferTerms) GetCurrency() string {
+	if x != nil {
+		return x.Currency
+	}
+	return ""
+}
+
+func (x *OfferTerms) GetCurrencyAmount() uint64 {
+	if x != nil {
+		return x.CurrencyAmount
+	}
+	return 0
+}
+
+func (x *OfferTerms) GetMaxQuantity() uint64 {
+	if x != nil && x.MaxQuantity != nil {
+		return *x.MaxQuantity
+	}
+	return 0
+}
+
+func (x *OfferTerms) GetExpiresAt() *timestamppb.Timestamp {
+	if x != nil {
+		return x.ExpiresAt
+	}
+	return nil
+}
+
 type ResolveLightningAddressRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// As in PayLightningAddressRequest.
@@ -174,7 +281,7 @@ type ResolveLightningAddressRequest struct {
 
 func (x *ResolveLightningAddressRequest) Reset() {
 	*x = ResolveLightningAddressRequest{}
-	mi := &file_spliced_v1_destinations_proto_msgTypes[2]
+	mi := &file_spliced_v1_destinations_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -186,7 +293,7 @@ func (x *ResolveLightningAddressRequest) String() string {
 func (*ResolveLightningAddressRequest) ProtoMessage() {}
 
 func (x *ResolveLightningAddressRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_destinations_proto_msgTypes[2]
+	mi := &file_spliced_v1_destinations_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -199,7 +306,7 @@ func (x *ResolveLightningAddressRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResolveLightningAddressRequest.ProtoReflect.Descriptor instead.
 func (*ResolveLightningAddressRequest) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_destinations_proto_rawDescGZIP(), []int{2}
+	return file_spliced_v1_destinations_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *ResolveLightningAddressRequest) GetAddress() string {
@@ -216,14 +323,16 @@ type ResolveLightningAddressResponse struct {
 	MinAmountMsat int64  `protobuf:"varint,2,opt,name=min_amount_msat,json=minAmountMsat,proto3" json:"min_amount_msat,omitempty"`
 	MaxAmountMsat int64  `protobuf:"varint,3,opt,name=max_amount_msat,json=maxAmountMsat,proto3" json:"max_amount_msat,omitempty"`
 	// The server wrote it.
-	Description   string `protobuf:"bytes,4,opt,name=description,proto3" json:"description,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Description string `protobuf:"bytes,4,opt,name=description,proto3" json:"description,omitempty"`
+	// How many characters of a comment the payee takes.
+	MaxCommentLength int32 `protobuf:"varint,5,opt,name=max_comment_length,json=maxCommentLength,proto3" json:"max_comment_length,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *ResolveLightningAddressResponse) Reset() {
 	*x = ResolveLightningAddressResponse{}
-	mi := &file_spliced_v1_destinations_proto_msgTypes[3]
+	mi := &file_spliced_v1_destinations_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -235,7 +344,7 @@ func (x *ResolveLightningAddressResponse) String() string {
 func (*ResolveLightningAddressResponse) ProtoMessage() {}
 
 func (x *ResolveLightningAddressResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_destinations_proto_msgTypes[3]
+	mi := &file_spliced_v1_destinations_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -248,7 +357,7 @@ func (x *ResolveLightningAddressResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResolveLightningAddressResponse.ProtoReflect.Descriptor instead.
 func (*ResolveLightningAddressResponse) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_destinations_proto_rawDescGZIP(), []int{3}
+	return file_spliced_v1_destinations_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *ResolveLightningAddressResponse) GetDomain() string {
@@ -279,6 +388,13 @@ func (x *ResolveLightningAddressResponse) GetDescription() string {
 	return ""
 }
 
+func (x *ResolveLightningAddressResponse) GetMaxCommentLength() int32 {
+	if x != nil {
+		return x.MaxCommentLength
+	}
+	return 0
+}
+
 type PayLightningAddressRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Required. It stands for the address and the amount, and a repeat pays the invoice that was first fetched.
@@ -288,16 +404,22 @@ type PayLightningAddressRequest struct {
 	// Required, even if the server takes only one amount.
 	AmountMsat int64 `protobuf:"varint,3,opt,name=amount_msat,json=amountMsat,proto3" json:"amount_msat,omitempty"`
 	// As in PayInvoiceRequest.
-	FeeLimitMsat  *int64 `protobuf:"varint,4,opt,name=fee_limit_msat,json=feeLimitMsat,proto3,oneof" json:"fee_limit_msat,omitempty"`
-	Channel       string `protobuf:"bytes,5,opt,name=channel,proto3" json:"channel,omitempty"`
-	AttemptToken  string `protobuf:"bytes,6,opt,name=attempt_token,json=attemptToken,proto3" json:"attempt_token,omitempty"`
+	FeeLimitMsat *int64 `protobuf:"varint,4,opt,name=fee_limit_msat,json=feeLimitMsat,proto3,oneof" json:"fee_limit_msat,omitempty"`
+	Channel      string `protobuf:"bytes,5,opt,name=channel,proto3" json:"channel,omitempty"`
+	AttemptToken string `protobuf:"bytes,6,opt,name=attempt_token,json=attemptToken,proto3" json:"attempt_token,omitempty"`
+	// For the admin token: the name of the token whose call this repeats.
+	KeyOwner string `protobuf:"bytes,20,opt,name=key_owner,json=keyOwner,proto3" json:"key_owner,omitempty"`
+	// Optional: the history that GetInfo gave before this key's first attempt. It needs attempt_token.
+	History string `protobuf:"bytes,21,opt,name=history,proto3" json:"history,omitempty"`
+	// For the payee, if it takes one. The key stands for it too.
+	Comment       string `protobuf:"bytes,7,opt,name=comment,proto3" json:"comment,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *PayLightningAddressRequest) Reset() {
 	*x = PayLightningAddressRequest{}
-	mi := &file_spliced_v1_destinations_proto_msgTypes[4]
+	mi := &file_spliced_v1_destinations_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -309,7 +431,7 @@ func (x *PayLightningAddressRequest) String() string {
 func (*PayLightningAddressRequest) ProtoMessage() {}
 
 func (x *PayLightningAddressRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_destinations_proto_msgTypes[4]
+	mi := &file_spliced_v1_destinations_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -322,7 +444,7 @@ func (x *PayLightningAddressRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PayLightningAddressRequest.ProtoReflect.Descriptor instead.
 func (*PayLightningAddressRequest) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_destinations_proto_rawDescGZIP(), []int{4}
+	return file_spliced_v1_destinations_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *PayLightningAddressRequest) GetIdempotencyKey() string {
@@ -367,16 +489,39 @@ func (x *PayLightningAddressRequest) GetAttemptToken() string {
 	return ""
 }
 
+func (x *PayLightningAddressRequest) GetKeyOwner() string {
+	if x != nil {
+		return x.KeyOwner
+	}
+	return ""
+}
+
+func (x *PayLightningAddressRequest) GetHistory() string {
+	if x != nil {
+		return x.History
+	}
+	return ""
+}
+
+func (x *PayLightningAddressRequest) GetComment() string {
+	if x != nil {
+		return x.Comment
+	}
+	return ""
+}
+
 type PayLightningAddressResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Payment       *Payment               `protobuf:"bytes,1,opt,name=payment,proto3" json:"payment,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Payment *Payment               `protobuf:"bytes,1,opt,name=payment,proto3" json:"payment,omitempty"`
+	// Show it to the user, if there is one. A repeat of the call gives it again.
+	SuccessAction *SuccessAction `protobuf:"bytes,2,opt,name=success_action,json=successAction,proto3" json:"success_action,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *PayLightningAddressResponse) Reset() {
 	*x = PayLightningAddressResponse{}
-	mi := &file_spliced_v1_destinations_proto_msgTypes[5]
+	mi := &file_spliced_v1_destinations_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -388,7 +533,7 @@ func (x *PayLightningAddressResponse) String() string {
 func (*PayLightningAddressResponse) ProtoMessage() {}
 
 func (x *PayLightningAddressResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_destinations_proto_msgTypes[5]
+	mi := &file_spliced_v1_destinations_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -401,7 +546,7 @@ func (x *PayLightningAddressResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PayLightningAddressResponse.ProtoReflect.Descriptor instead.
 func (*PayLightningAddressResponse) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_destinations_proto_rawDescGZIP(), []int{5}
+	return file_spliced_v1_destinations_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *PayLightningAddressResponse) GetPayment() *Payment {
@@ -411,14 +556,484 @@ func (x *PayLightningAddressResponse) GetPayment() *Payment {
 	return nil
 }
 
+func (x *PayLightningAddressResponse) GetSuccessAction() *SuccessAction {
+	if x != nil {
+		return x.SuccessAction
+	}
+	return nil
+}
+
+// SuccessAction is what the payee has to say once it is paid. The node has made its texts safe to show.
+type SuccessAction struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Message string                 `protobuf:"bytes,1,opt,name=message,proto3" json:"message,omitempty"`
+	// An HTTPS link at the payee's own host. Open it only if the user asks to.
+	Url string `protobuf:"bytes,2,opt,name=url,proto3" json:"url,omitempty"`
+	// A text that only the payment's proof could decrypt, such as a voucher's code.
+	Secret        string `protobuf:"bytes,3,opt,name=secret,proto3" json:"secret,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SuccessAction) Reset() {
+	*x = SuccessAction{}
+	mi := &file_spliced_v1_destinations_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SuccessAction) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SuccessAction) ProtoMessage() {}
+
+func (x *SuccessAction) ProtoReflect() protoreflect.Message {
+	mi := &file_spliced_v1_destinations_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SuccessAction.ProtoReflect.Descriptor instead.
+func (*SuccessAction) Descriptor() ([]byte, []int) {
+	return file_spliced_v1_destinations_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *SuccessAction) GetMessage() string {
+	if x != nil {
+		return x.Message
+	}
+	return ""
+}
+
+func (x *SuccessAction) GetUrl() string {
+	if x != nil {
+		return x.Url
+	}
+	return ""
+}
+
+func (x *SuccessAction) GetSecret() string {
+	if x != nil {
+		return x.Secret
+	}
+	return ""
+}
+
+type ResolveWithdrawCodeRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// An LNURL-withdraw code, in bech32 or as lnurlw://.
+	Address       string `protobuf:"bytes,1,opt,name=address,proto3" json:"address,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ResolveWithdrawCodeRequest) Reset() {
+	*x = ResolveWithdrawCodeRequest{}
+	mi := &file_spliced_v1_destinations_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ResolveWithdrawCodeRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ResolveWithdrawCodeRequest) ProtoMessage() {}
+
+func (x *ResolveWithdrawCodeRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_spliced_v1_destinations_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ResolveWithdrawCodeRequest.ProtoReflect.Descriptor instead.
+func (*ResolveWithdrawCodeRequest) Descriptor() ([]byte, []int) {
+	return file_spliced_v1_destinations_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *ResolveWithdrawCodeRequest) GetAddress() string {
+	if x != nil {
+		return x.Address
+	}
+	return ""
+}
+
+type ResolveWithdrawCodeResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The host that was asked. Show it to the user.
+	Domain        string `protobuf:"bytes,1,opt,name=domain,proto3" json:"domain,omitempty"`
+	MinAmountMsat int64  `protobuf:"varint,2,opt,name=min_amount_msat,json=minAmountMsat,proto3" json:"min_amount_msat,omitempty"`
+	MaxAmountMsat int64  `protobuf:"varint,3,opt,name=max_amount_msat,json=maxAmountMsat,proto3" json:"max_amount_msat,omitempty"`
+	// The server wrote it, for the invoice.
+	Description   string `protobuf:"bytes,4,opt,name=description,proto3" json:"description,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ResolveWithdrawCodeResponse) Reset() {
+	*x = ResolveWithdrawCodeResponse{}
+	mi := &file_spliced_v1_destinations_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ResolveWithdrawCodeResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ResolveWithdrawCodeResponse) ProtoMessage() {}
+
+func (x *ResolveWithdrawCodeResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_spliced_v1_destinations_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ResolveWithdrawCodeResponse.ProtoReflect.Descriptor instead.
+func (*ResolveWithdrawCodeResponse) Descriptor() ([]byte, []int) {
+	return file_spliced_v1_destinations_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *ResolveWithdrawCodeResponse) GetDomain() string {
+	if x != nil {
+		return x.Domain
+	}
+	return ""
+}
+
+func (x *ResolveWithdrawCodeResponse) GetMinAmountMsat() int64 {
+	if x != nil {
+		return x.MinAmountMsat
+	}
+	return 0
+}
+
+func (x *ResolveWithdrawCodeResponse) GetMaxAmountMsat() int64 {
+	if x != nil {
+		return x.MaxAmountMsat
+	}
+	return 0
+}
+
+func (x *ResolveWithdrawCodeResponse) GetDescription() string {
+	if x != nil {
+		return x.Description
+	}
+	return ""
+}
+
+type RedeemWithdrawCodeRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// As in ResolveWithdrawCodeRequest.
+	Address string `protobuf:"bytes,1,opt,name=address,proto3" json:"address,omitempty"`
+	// That of an invoice from CreateInvoice, for an amount in the code's range.
+	PaymentHash   string `protobuf:"bytes,2,opt,name=payment_hash,json=paymentHash,proto3" json:"payment_hash,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RedeemWithdrawCodeRequest) Reset() {
+	*x = RedeemWithdrawCodeRequest{}
+	mi := &file_spliced_v1_destinations_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RedeemWithdrawCodeRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RedeemWithdrawCodeRequest) ProtoMessage() {}
+
+func (x *RedeemWithdrawCodeRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_spliced_v1_destinations_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RedeemWithdrawCodeRequest.ProtoReflect.Descriptor instead.
+func (*RedeemWithdrawCodeRequest) Descriptor() ([]byte, []int) {
+	return file_spliced_v1_destinations_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *RedeemWithdrawCodeRequest) GetAddress() string {
+	if x != nil {
+		return x.Address
+	}
+	return ""
+}
+
+func (x *RedeemWithdrawCodeRequest) GetPaymentHash() string {
+	if x != nil {
+		return x.PaymentHash
+	}
+	return ""
+}
+
+type RedeemWithdrawCodeResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// It is usually still open, because servers pay after they answer.
+	Invoice       *Invoice `protobuf:"bytes,1,opt,name=invoice,proto3" json:"invoice,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RedeemWithdrawCodeResponse) Reset() {
+	*x = RedeemWithdrawCodeResponse{}
+	mi := &file_spliced_v1_destinations_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RedeemWithdrawCodeResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RedeemWithdrawCodeResponse) ProtoMessage() {}
+
+func (x *RedeemWithdrawCodeResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_spliced_v1_destinations_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RedeemWithdrawCodeResponse.ProtoReflect.Descriptor instead.
+func (*RedeemWithdrawCodeResponse) Descriptor() ([]byte, []int) {
+	return file_spliced_v1_destinations_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *RedeemWithdrawCodeResponse) GetInvoice() *Invoice {
+	if x != nil {
+		return x.Invoice
+	}
+	return nil
+}
+
+type PayOfferRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Required. It stands for the offer, the amount, the quantity and the note, and a repeat pays the invoice that was first fetched.
+	IdempotencyKey string `protobuf:"bytes,1,opt,name=idempotency_key,json=idempotencyKey,proto3" json:"idempotency_key,omitempty"`
+	// A BOLT 12 offer, which begins with lno1.
+	Offer string `protobuf:"bytes,2,opt,name=offer,proto3" json:"offer,omitempty"`
+	// Required if the offer has no amount. Otherwise it may be more than the price of the whole quantity.
+	AmountMsat int64 `protobuf:"varint,3,opt,name=amount_msat,json=amountMsat,proto3" json:"amount_msat,omitempty"`
+	// As in PayInvoiceRequest.
+	FeeLimitMsat *int64 `protobuf:"varint,4,opt,name=fee_limit_msat,json=feeLimitMsat,proto3,oneof" json:"fee_limit_msat,omitempty"`
+	Channel      string `protobuf:"bytes,5,opt,name=channel,proto3" json:"channel,omitempty"`
+	AttemptToken string `protobuf:"bytes,6,opt,name=attempt_token,json=attemptToken,proto3" json:"attempt_token,omitempty"`
+	// The most that the invoice may ask. An offer in another currency needs this or amount_msat, since its issuer sets the rate.
+	MaxAmountMsat int64 `protobuf:"varint,7,opt,name=max_amount_msat,json=maxAmountMsat,proto3" json:"max_amount_msat,omitempty"`
+	// For an offer that has a max_quantity. The default is one.
+	Quantity uint64 `protobuf:"varint,8,opt,name=quantity,proto3" json:"quantity,omitempty"`
+	// For the issuer to read. At most 256 bytes.
+	Note string `protobuf:"bytes,9,opt,name=note,proto3" json:"note,omitempty"`
+	// For the admin token: the name of the token whose call this repeats.
+	KeyOwner string `protobuf:"bytes,20,opt,name=key_owner,json=keyOwner,proto3" json:"key_owner,omitempty"`
+	// Optional: the history that GetInfo gave before this key's first attempt. It needs attempt_token.
+	History       string `protobuf:"bytes,21,opt,name=history,proto3" json:"history,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PayOfferRequest) Reset() {
+	*x = PayOfferRequest{}
+	mi := &file_spliced_v1_destinations_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PayOfferRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PayOfferRequest) ProtoMessage() {}
+
+func (x *PayOfferRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_spliced_v1_destinations_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PayOfferRequest.ProtoReflect.Descriptor instead.
+func (*PayOfferRequest) Descriptor() ([]byte, []int) {
+	return file_spliced_v1_destinations_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *PayOfferRequest) GetIdempotencyKey() string {
+	if x != nil {
+		return x.IdempotencyKey
+	}
+	return ""
+}
+
+func (x *PayOfferRequest) GetOffer() string {
+	if x != nil {
+		return x.Offer
+	}
+	return ""
+}
+
+func (x *PayOfferRequest) GetAmountMsat() int64 {
+	if x != nil {
+		return x.AmountMsat
+	}
+	return 0
+}
+
+func (x *PayOfferRequest) GetFeeLimitMsat() int64 {
+	if x != nil && x.FeeLimitMsat != nil {
+		return *x.FeeLimitMsat
+	}
+	return 0
+}
+
+func (x *PayOfferRequest) GetChannel() string {
+	if x != nil {
+		return x.Channel
+	}
+	return ""
+}
+
+func (x *PayOfferRequest) GetAttemptToken() string {
+	if x != nil {
+		return x.AttemptToken
+	}
+	return ""
+}
+
+func (x *PayOfferRequest) GetMaxAmountMsat() int64 {
+	if x != nil {
+		return x.MaxAmountMsat
+	}
+	return 0
+}
+
+func (x *PayOfferRequest) GetQuantity() uint64 {
+	if x != nil {
+		return x.Quantity
+	}
+	return 0
+}
+
+func (x *PayOfferRequest) GetNote() string {
+	if x != nil {
+		return x.Note
+	}
+	return ""
+}
+
+func (x *PayOfferRequest) GetKeyOwner() string {
+	if x != nil {
+		return x.KeyOwner
+	}
+	return ""
+}
+
+func (x *PayOfferRequest) GetHistory() string {
+	if x != nil {
+		return x.History
+	}
+	return ""
+}
+
+type PayOfferResponse struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Payment *Payment               `protobuf:"bytes,1,opt,name=payment,proto3" json:"payment,omitempty"`
+	// The issuer's signed invoice, which begins with lni1. With the payment's preimage, it proves the payment.
+	Invoice       string `protobuf:"bytes,2,opt,name=invoice,proto3" json:"invoice,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PayOfferResponse) Reset() {
+	*x = PayOfferResponse{}
+	mi := &file_spliced_v1_destinations_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PayOfferResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PayOfferResponse) ProtoMessage() {}
+
+func (x *PayOfferResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_spliced_v1_destinations_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PayOfferResponse.ProtoReflect.Descriptor instead.
+func (*PayOfferResponse) Descriptor() ([]byte, []int) {
+	return file_spliced_v1_destinations_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *PayOfferResponse) GetPayment() *Payment {
+	if x != nil {
+		return x.Payment
+	}
+	return nil
+}
+
+func (x *PayOfferResponse) GetInvoice() string {
+	if x != nil {
+		return x.Invoice
+	}
+	return ""
+}
+
 var File_spliced_v1_destinations_proto protoreflect.FileDescriptor
 
 const file_spliced_v1_destinations_proto_rawDesc = "" +
 	"\n" +
 	"\x1dspliced/v1/destinations.proto\x12\n" +
-	"spliced.v1\x1a\x16spliced/v1/types.proto\"<\n" +
+	"spliced.v1\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x16spliced/v1/types.proto\"<\n" +
 	"\x18DecodeDestinationRequest\x12 \n" +
-	"\vdestination\x18\x01 \x01(\tR\vdestination\"\x93\x02\n" +
+	"\vdestination\x18\x01 \x01(\tR\vdestination\"\xe2\x02\n" +
 	"\x19DecodeDestinationResponse\x12\x18\n" +
 	"\ainvoice\x18\x01 \x01(\tR\ainvoice\x12+\n" +
 	"\x11lightning_address\x18\x02 \x01(\tR\x10lightningAddress\x12'\n" +
@@ -427,14 +1042,29 @@ const file_spliced_v1_destinations_proto_rawDesc = "" +
 	"amountMsat\x12-\n" +
 	"\x13on_chain_amount_sat\x18\x05 \x01(\x03R\x10onChainAmountSat\x12\x14\n" +
 	"\x05label\x18\x06 \x01(\tR\x05label\x12 \n" +
-	"\vdescription\x18\a \x01(\tR\vdescription\":\n" +
+	"\vdescription\x18\a \x01(\tR\vdescription\x12\x14\n" +
+	"\x05offer\x18\n" +
+	" \x01(\tR\x05offer\x127\n" +
+	"\voffer_terms\x18\v \x01(\v2\x16.spliced.v1.OfferTermsR\n" +
+	"offerTerms\"\xfa\x01\n" +
+	"\n" +
+	"OfferTerms\x12\x16\n" +
+	"\x06issuer\x18\x01 \x01(\tR\x06issuer\x12\x1b\n" +
+	"\tissuer_id\x18\x02 \x01(\tR\bissuerId\x12\x1a\n" +
+	"\bcurrency\x18\x03 \x01(\tR\bcurrency\x12'\n" +
+	"\x0fcurrency_amount\x18\x04 \x01(\x04R\x0ecurrencyAmount\x12&\n" +
+	"\fmax_quantity\x18\x05 \x01(\x04H\x00R\vmaxQuantity\x88\x01\x01\x129\n" +
+	"\n" +
+	"expires_at\x18\x06 \x01(\v2\x1a.google.protobuf.TimestampR\texpiresAtB\x0f\n" +
+	"\r_max_quantity\":\n" +
 	"\x1eResolveLightningAddressRequest\x12\x18\n" +
-	"\aaddress\x18\x01 \x01(\tR\aaddress\"\xab\x01\n" +
+	"\aaddress\x18\x01 \x01(\tR\aaddress\"\xd9\x01\n" +
 	"\x1fResolveLightningAddressResponse\x12\x16\n" +
 	"\x06domain\x18\x01 \x01(\tR\x06domain\x12&\n" +
 	"\x0fmin_amount_msat\x18\x02 \x01(\x03R\rminAmountMsat\x12&\n" +
 	"\x0fmax_amount_msat\x18\x03 \x01(\x03R\rmaxAmountMsat\x12 \n" +
-	"\vdescription\x18\x04 \x01(\tR\vdescription\"\xfd\x01\n" +
+	"\vdescription\x18\x04 \x01(\tR\vdescription\x12,\n" +
+	"\x12max_comment_length\x18\x05 \x01(\x05R\x10maxCommentLength\"\xce\x02\n" +
 	"\x1aPayLightningAddressRequest\x12'\n" +
 	"\x0fidempotency_key\x18\x01 \x01(\tR\x0eidempotencyKey\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x1f\n" +
@@ -442,10 +1072,47 @@ const file_spliced_v1_destinations_proto_rawDesc = "" +
 	"amountMsat\x12)\n" +
 	"\x0efee_limit_msat\x18\x04 \x01(\x03H\x00R\ffeeLimitMsat\x88\x01\x01\x12\x18\n" +
 	"\achannel\x18\x05 \x01(\tR\achannel\x12#\n" +
-	"\rattempt_token\x18\x06 \x01(\tR\fattemptTokenB\x11\n" +
-	"\x0f_fee_limit_msat\"L\n" +
+	"\rattempt_token\x18\x06 \x01(\tR\fattemptToken\x12\x1b\n" +
+	"\tkey_owner\x18\x14 \x01(\tR\bkeyOwner\x12\x18\n" +
+	"\ahistory\x18\x15 \x01(\tR\ahistory\x12\x18\n" +
+	"\acomment\x18\a \x01(\tR\acommentB\x11\n" +
+	"\x0f_fee_limit_msat\"\x8e\x01\n" +
 	"\x1bPayLightningAddressResponse\x12-\n" +
-	"\apayment\x18\x01 \x01(\v2\x13.spliced.v1.PaymentR\apaymentB7Z5harborlane.example/spliced/proto/spliced/v1;splicedv1b\x06proto3"
+	"\apayment\x18\x01 \x01(\v2\x13.spliced.v1.PaymentR\apayment\x12@\n" +
+	"\x0esuccess_action\x18\x02 \x01(\v2\x19.spliced.v1.SuccessActionR\rsuccessAction\"S\n" +
+	"\rSuccessAction\x12\x18\n" +
+	"\amessage\x18\x01 \x01(\tR\amessage\x12\x10\n" +
+	"\x03url\x18\x02 \x01(\tR\x03url\x12\x16\n" +
+	"\x06secret\x18\x03 \x01(\tR\x06secret\"6\n" +
+	"\x1aResolveWithdrawCodeRequest\x12\x18\n" +
+	"\aaddress\x18\x01 \x01(\tR\aaddress\"\xa7\x01\n" +
+	"\x1bResolveWithdrawCodeResponse\x12\x16\n" +
+	"\x06domain\x18\x01 \x01(\tR\x06domain\x12&\n" +
+	"\x0fmin_amount_msat\x18\x02 \x01(\x03R\rminAmountMsat\x12&\n" +
+	"\x0fmax_amount_msat\x18\x03 \x01(\x03R\rmaxAmountMsat\x12 \n" +
+	"\vdescription\x18\x04 \x01(\tR\vdescription\"X\n" +
+	"\x19RedeemWithdrawCodeRequest\x12\x18\n" +
+	"\aaddress\x18\x01 \x01(\tR\aaddress\x12!\n" +
+	"\fpayment_hash\x18\x02 \x01(\tR\vpaymentHash\"K\n" +
+	"\x1aRedeemWithdrawCodeResponse\x12-\n" +
+	"\ainvoice\x18\x01 \x01(\v2\x13.spliced.v1.InvoiceR\ainvoice\"\xfd\x02\n" +
+	"\x0fPayOfferRequest\x12'\n" +
+	"\x0fidempotency_key\x18\x01 \x01(\tR\x0eidempotencyKey\x12\x14\n" +
+	"\x05offer\x18\x02 \x01(\tR\x05offer\x12\x1f\n" +
+	"\vamount_msat\x18\x03 \x01(\x03R\n" +
+	"amountMsat\x12)\n" +
+	"\x0efee_limit_msat\x18\x04 \x01(\x03H\x00R\ffeeLimitMsat\x88\x01\x01\x12\x18\n" +
+	"\achannel\x18\x05 \x01(\tR\achannel\x12#\n" +
+	"\rattempt_token\x18\x06 \x01(\tR\fattemptToken\x12&\n" +
+	"\x0fmax_amount_msat\x18\a \x01(\x03R\rmaxAmountMsat\x12\x1a\n" +
+	"\bquantity\x18\b \x01(\x04R\bquantity\x12\x12\n" +
+	"\x04note\x18\t \x01(\tR\x04note\x12\x1b\n" +
+	"\tkey_owner\x18\x14 \x01(\tR\bkeyOwner\x12\x18\n" +
+	"\ahistory\x18\x15 \x01(\tR\ahistoryB\x11\n" +
+	"\x0f_fee_limit_msat\"[\n" +
+	"\x10PayOfferResponse\x12-\n" +
+	"\apayment\x18\x01 \x01(\v2\x13.spliced.v1.PaymentR\apayment\x12\x18\n" +
+	"\ainvoice\x18\x02 \x01(\tR\ainvoiceB7Z5harborlane.example/spliced/proto/spliced/v1;splicedv1b\x06proto3"
 
 var (
 	file_spliced_v1_destinations_proto_rawDescOnce sync.Once
@@ -459,23 +1126,38 @@ func file_spliced_v1_destinations_proto_rawDescGZIP() []byte {
 	return file_spliced_v1_destinations_proto_rawDescData
 }
 
-var file_spliced_v1_destinations_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_spliced_v1_destinations_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_spliced_v1_destinations_proto_goTypes = []any{
 	(*DecodeDestinationRequest)(nil),        // 0: spliced.v1.DecodeDestinationRequest
 	(*DecodeDestinationResponse)(nil),       // 1: spliced.v1.DecodeDestinationResponse
-	(*ResolveLightningAddressRequest)(nil),  // 2: spliced.v1.ResolveLightningAddressRequest
-	(*ResolveLightningAddressResponse)(nil), // 3: spliced.v1.ResolveLightningAddressResponse
-	(*PayLightningAddressRequest)(nil),      // 4: spliced.v1.PayLightningAddressRequest
-	(*PayLightningAddressResponse)(nil),     // 5: spliced.v1.PayLightningAddressResponse
-	(*Payment)(nil),                         // 6: spliced.v1.Payment
+	(*OfferTerms)(nil),                      // 2: spliced.v1.OfferTerms
+	(*ResolveLightningAddressRequest)(nil),  // 3: spliced.v1.ResolveLightningAddressRequest
+	(*ResolveLightningAddressResponse)(nil), // 4: spliced.v1.ResolveLightningAddressResponse
+	(*PayLightningAddressRequest)(nil),      // 5: spliced.v1.PayLightningAddressRequest
+	(*PayLightningAddressResponse)(nil),     // 6: spliced.v1.PayLightningAddressResponse
+	(*SuccessAction)(nil),                   // 7: spliced.v1.SuccessAction
+	(*ResolveWithdrawCodeRequest)(nil),      // 8: spliced.v1.ResolveWithdrawCodeRequest
+	(*ResolveWithdrawCodeResponse)(nil),     // 9: spliced.v1.ResolveWithdrawCodeResponse
+	(*RedeemWithdrawCodeRequest)(nil),       // 10: spliced.v1.RedeemWithdrawCodeRequest
+	(*RedeemWithdrawCodeResponse)(nil),      // 11: spliced.v1.RedeemWithdrawCodeResponse
+	(*PayOfferRequest)(nil),                 // 12: spliced.v1.PayOfferRequest
+	(*PayOfferResponse)(nil),                // 13: spliced.v1.PayOfferResponse
+	(*timestamppb.Timestamp)(nil),           // 14: google.protobuf.Timestamp
+	(*Payment)(nil),                         // 15: spliced.v1.Payment
+	(*Invoice)(nil),                         // 16: spliced.v1.Invoice
 }
 var file_spliced_v1_destinations_proto_depIdxs = []int32{
-	6, // 0: spliced.v1.PayLightningAddressResponse.payment:type_name -> spliced.v1.Payment
-	1, // [1:1] is the sub-list for method output_type
-	1, // [1:1] is the sub-list for method input_type
-	1, // [1:1] is the sub-list for extension type_name
-	1, // [1:1] is the sub-list for extension extendee
-	0, // [0:1] is the sub-list for field type_name
+	2,  // 0: spliced.v1.DecodeDestinationResponse.offer_terms:type_name -> spliced.v1.OfferTerms
+	14, // 1: spliced.v1.OfferTerms.expires_at:type_name -> google.protobuf.Timestamp
+	15, // 2: spliced.v1.PayLightningAddressResponse.payment:type_name -> spliced.v1.Payment
+	7,  // 3: spliced.v1.PayLightningAddressResponse.success_action:type_name -> spliced.v1.SuccessAction
+	16, // 4: spliced.v1.RedeemWithdrawCodeResponse.invoice:type_name -> spliced.v1.Invoice
+	15, // 5: spliced.v1.PayOfferResponse.payment:type_name -> spliced.v1.Payment
+	6,  // [6:6] is the sub-list for method output_type
+	6,  // [6:6] is the sub-list for method input_type
+	6,  // [6:6] is the sub-list for extension type_name
+	6,  // [6:6] is the sub-list for extension extendee
+	0,  // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_spliced_v1_destinations_proto_init() }
@@ -484,14 +1166,16 @@ func file_spliced_v1_destinations_proto_init() {
 		return
 	}
 	file_spliced_v1_types_proto_init()
-	file_spliced_v1_destinations_proto_msgTypes[4].OneofWrappers = []any{}
+	file_spliced_v1_destinations_proto_msgTypes[2].OneofWrappers = []any{}
+	file_spliced_v1_destinations_proto_msgTypes[5].OneofWrappers = []any{}
+	file_spliced_v1_destinations_proto_msgTypes[12].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_spliced_v1_destinations_proto_rawDesc), len(file_spliced_v1_destinations_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   6,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -71,6 +71,68 @@ func (ForwardStatus) EnumDescriptor() ([]byte, []int) {
 	return file_spliced_v1_forwards_proto_rawDescGZIP(), []int{0}
 }
 
+type HtlcStatus int32
+
+const (
+	HtlcStatus_HTLC_STATUS_UNSPECIFIED HtlcStatus = 0
+	// The hub has not offered it yet, since the payee is asleep or its channel is full.
+	HtlcStatus_HTLC_STATUS_HELD HtlcStatus = 1
+	// It has no outcome.
+	HtlcStatus_HTLC_STATUS_PENDING HtlcStatus = 2
+	// It has an outcome that the peer has yet to sign for.
+	HtlcStatus_HTLC_STATUS_SETTLING HtlcStatus = 3
+	HtlcStatus_HTLC_STATUS_FAILING  HtlcStatus = 4
+	// Its channel is being force-closed.
+	HtlcStatus_HTLC_STATUS_ON_CHAIN HtlcStatus = 5
+)
+
+// Enum value maps for HtlcStatus.
+var (
+	HtlcStatus_name = map[int32]string{
+		0: "HTLC_STATUS_UNSPECIFIED",
+		1: "HTLC_STATUS_HELD",
+		2: "HTLC_STATUS_PENDING",
+		3: "HTLC_STATUS_SETTLING",
+		4: "HTLC_STATUS_FAILING",
+		5: "HTLC_STATUS_ON_CHAIN",
+	}
+	HtlcStatus_value = map[string]int32{
+		"HTLC_STATUS_UNSPECIFIED": 0,
+		"HTLC_STATUS_HELD":        1,
+		"HTLC_STATUS_PENDING":     2,
+		"HTLC_STATUS_SETTLING":    3,
+		"HTLC_STATUS_FAILING":     4,
+		"HTLC_STATUS_ON_CHAIN":    5,
+	}
+)
+
+func (x HtlcStatus) Enum() *HtlcStatus {
+	p := new(HtlcStatus)
+	*p = x
+	return p
+}
+
+func (x HtlcStatus) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (HtlcStatus) Descriptor() protoreflect.EnumDescriptor {
+	return file_spliced_v1_forwards_proto_enumTypes[1].Descriptor()
+}
+
+func (HtlcStatus) Type() protoreflect.EnumType {
+	return &file_spliced_v1_forwards_proto_enumTypes[1]
+}
+
+func (x HtlcStatus) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use HtlcStatus.Descriptor instead.
+func (HtlcStatus) EnumDescriptor() ([]byte, []int) {
+	return file_spliced_v1_forwards_proto_rawDescGZIP(), []int{1}
+}
+
 // Forward is one incoming HTLC that the hub was asked to pass on. Each attempt and each part of a payment is one.
 type Forward struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
@@ -376,9 +438,14 @@ type ListForwardsResponse struct {
 	// The machines that did not answer, if there are gaps.
 	UnansweredMachines []int32 `protobuf:"varint,4,rep,packed,name=unanswered_machines,json=unansweredMachines,proto3" json:"unanswered_machines,omitempty"`
 	// Nothing is searched before this time, which history.keep_days sets.
-	KeptFrom      *timestamppb.Timestamp `protobuf:"bytes,5,opt,name=kept_from,json=keptFrom,proto3" json:"kept_from,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	KeptFrom *timestamppb.Timestamp `protobuf:"bytes,5,opt,name=kept_from,json=keptFrom,proto3" json:"kept_from,omitempty"`
+	// The HTLCs of the matching payments that have not ended, at most 200, with each payment's incoming ones first. They are
+	// on the first page of a search by hash, peer or channel that gives no status and no ended_until.
+	InFlight []*Htlc `protobuf:"bytes,6,rep,name=in_flight,json=inFlight,proto3" json:"in_flight,omitempty"`
+	// Some may be missing, because there are more, a shard did not answer, or the cluster's upgrade is not finalized.
+	InFlightIncomplete bool `protobuf:"varint,7,opt,name=in_flight_incomplete,json=inFlightIncomplete,proto3" json:"in_flight_incomplete,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *ListForwardsResponse) Reset() {
@@ -446,6 +513,140 @@ func (x *ListForwardsResponse) GetKeptFrom() *timestamppb.Timestamp {
 	return nil
 }
 
+func (x *ListForwardsResponse) GetInFlight() []*Htlc {
+	if x != nil {
+		return x.InFlight
+	}
+	return nil
+}
+
+func (x *ListForwardsResponse) GetInFlightIncomplete() bool {
+	if x != nil {
+		return x.InFlightIncomplete
+	}
+	return false
+}
+
+// Htlc is one that is in flight. A payment's next hop is the peer of its outgoing one.
+type Htlc struct {
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	PaymentHash string                 `protobuf:"bytes,1,opt,name=payment_hash,json=paymentHash,proto3" json:"payment_hash,omitempty"`
+	Status      HtlcStatus             `protobuf:"varint,2,opt,name=status,proto3,enum=spliced.v1.HtlcStatus" json:"status,omitempty"`
+	Incoming    bool                   `protobuf:"varint,3,opt,name=incoming,proto3" json:"incoming,omitempty"`
+	Channel     string                 `protobuf:"bytes,4,opt,name=channel,proto3" json:"channel,omitempty"`
+	NodeId      string                 `protobuf:"bytes,5,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
+	// Whether that peer is connected.
+	Online       bool  `protobuf:"varint,6,opt,name=online,proto3" json:"online,omitempty"`
+	AmountMsat   int64 `protobuf:"varint,7,opt,name=amount_msat,json=amountMsat,proto3" json:"amount_msat,omitempty"`
+	ExpiryHeight int32 `protobuf:"varint,8,opt,name=expiry_height,json=expiryHeight,proto3" json:"expiry_height,omitempty"`
+	// When it was added. It is not set for one that is held.
+	Since *timestamppb.Timestamp `protobuf:"bytes,9,opt,name=since,proto3" json:"since,omitempty"`
+	// It is older than `since`, which is when its shard last changed leader or restarted.
+	Older         bool `protobuf:"varint,10,opt,name=older,proto3" json:"older,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Htlc) Reset() {
+	*x = Htlc{}
+	mi := &file_spliced_v1_forwards_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Htlc) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Htlc) ProtoMessage() {}
+
+func (x *Htlc) ProtoReflect() protoreflect.Message {
+	mi := &file_spliced_v1_forwards_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Htlc.ProtoReflect.Descriptor instead.
+func (*Htlc) Descriptor() ([]byte, []int) {
+	return file_spliced_v1_forwards_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *Htlc) GetPaymentHash() string {
+	if x != nil {
+		return x.PaymentHash
+	}
+	return ""
+}
+
+func (x *Htlc) GetStatus() HtlcStatus {
+	if x != nil {
+		return x.Status
+	}
+	return HtlcStatus_HTLC_STATUS_UNSPECIFIED
+}
+
+func (x *Htlc) GetIncoming() bool {
+	if x != nil {
+		return x.Incoming
+	}
+	return false
+}
+
+func (x *Htlc) GetChannel() string {
+	if x != nil {
+		return x.Channel
+	}
+	return ""
+}
+
+func (x *Htlc) GetNodeId() string {
+	if x != nil {
+		return x.NodeId
+	}
+	return ""
+}
+
+func (x *Htlc) GetOnline() bool {
+	if x != nil {
+		return x.Online
+	}
+	return false
+}
+
+func (x *Htlc) GetAmountMsat() int64 {
+	if x != nil {
+		return x.AmountMsat
+	}
+	return 0
+}
+
+func (x *Htlc) GetExpiryHeight() int32 {
+	if x != nil {
+		return x.ExpiryHeight
+	}
+	return 0
+}
+
+func (x *Htlc) GetSince() *timestamppb.Timestamp {
+	if x != nil {
+		return x.Since
+	}
+	return nil
+}
+
+func (x *Htlc) GetOlder() bool {
+	if x != nil {
+		return x.Older
+	}
+	return false
+}
+
 // ChannelActivity is how a channel has been used.
 type ChannelActivity struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -467,7 +668,7 @@ type ChannelActivity struct {
 
 func (x *ChannelActivity) Reset() {
 	*x = ChannelActivity{}
-	mi := &file_spliced_v1_forwards_proto_msgTypes[4]
+	mi := &file_spliced_v1_forwards_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -479,7 +680,7 @@ func (x *ChannelActivity) String() string {
 func (*ChannelActivity) ProtoMessage() {}
 
 func (x *ChannelActivity) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_forwards_proto_msgTypes[4]
+	mi := &file_spliced_v1_forwards_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -492,7 +693,7 @@ func (x *ChannelActivity) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChannelActivity.ProtoReflect.Descriptor instead.
 func (*ChannelActivity) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_forwards_proto_rawDescGZIP(), []int{4}
+	return file_spliced_v1_forwards_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ChannelActivity) GetSince() *timestamppb.Timestamp {
@@ -549,7 +750,7 @@ type ForwardVolume struct {
 
 func (x *ForwardVolume) Reset() {
 	*x = ForwardVolume{}
-	mi := &file_spliced_v1_forwards_proto_msgTypes[5]
+	mi := &file_spliced_v1_forwards_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -561,7 +762,7 @@ func (x *ForwardVolume) String() string {
 func (*ForwardVolume) ProtoMessage() {}
 
 func (x *ForwardVolume) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_forwards_proto_msgTypes[5]
+	mi := &file_spliced_v1_forwards_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -574,7 +775,7 @@ func (x *ForwardVolume) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForwardVolume.ProtoReflect.Descriptor instead.
 func (*ForwardVolume) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_forwards_proto_rawDescGZIP(), []int{5}
+	return file_spliced_v1_forwards_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ForwardVolume) GetCount() uint64 {
@@ -636,13 +837,28 @@ const file_spliced_v1_forwards_proto_rawDesc = "" +
 	"endedUntil\x12\x1b\n" +
 	"\tpage_size\x18\a \x01(\x05R\bpageSize\x12\x1d\n" +
 	"\n" +
-	"page_token\x18\b \x01(\tR\tpageToken\"\x85\x02\n" +
+	"page_token\x18\b \x01(\tR\tpageToken\"\xe6\x02\n" +
 	"\x14ListForwardsResponse\x12/\n" +
 	"\bforwards\x18\x01 \x03(\v2\x13.spliced.v1.ForwardR\bforwards\x12&\n" +
 	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\x12*\n" +
 	"\x04gaps\x18\x03 \x03(\v2\x16.spliced.v1.HistoryGapR\x04gaps\x12/\n" +
 	"\x13unanswered_machines\x18\x04 \x03(\x05R\x12unansweredMachines\x127\n" +
-	"\tkept_from\x18\x05 \x01(\v2\x1a.google.protobuf.TimestampR\bkeptFrom\"\xd2\x02\n" +
+	"\tkept_from\x18\x05 \x01(\v2\x1a.google.protobuf.TimestampR\bkeptFrom\x12-\n" +
+	"\tin_flight\x18\x06 \x03(\v2\x10.spliced.v1.HtlcR\binFlight\x120\n" +
+	"\x14in_flight_incomplete\x18\a \x01(\bR\x12inFlightIncomplete\"\xce\x02\n" +
+	"\x04Htlc\x12!\n" +
+	"\fpayment_hash\x18\x01 \x01(\tR\vpaymentHash\x12.\n" +
+	"\x06status\x18\x02 \x01(\x0e2\x16.spliced.v1.HtlcStatusR\x06status\x12\x1a\n" +
+	"\bincoming\x18\x03 \x01(\bR\bincoming\x12\x18\n" +
+	"\achannel\x18\x04 \x01(\tR\achannel\x12\x17\n" +
+	"\anode_id\x18\x05 \x01(\tR\x06nodeId\x12\x16\n" +
+	"\x06online\x18\x06 \x01(\bR\x06online\x12\x1f\n" +
+	"\vamount_msat\x18\a \x01(\x03R\n" +
+	"amountMsat\x12#\n" +
+	"\rexpiry_height\x18\b \x01(\x05R\fexpiryHeight\x120\n" +
+	"\x05since\x18\t \x01(\v2\x1a.google.protobuf.TimestampR\x05since\x12\x14\n" +
+	"\x05older\x18\n" +
+	" \x01(\bR\x05older\"\xd2\x02\n" +
 	"\x0fChannelActivity\x120\n" +
 	"\x05since\x18\x01 \x01(\v2\x1a.google.protobuf.TimestampR\x05since\x12#\n" +
 	"\ropened_height\x18\x02 \x01(\x05R\fopenedHeight\x12<\n" +
@@ -660,7 +876,15 @@ const file_spliced_v1_forwards_proto_rawDesc = "" +
 	"\rForwardStatus\x12\x1e\n" +
 	"\x1aFORWARD_STATUS_UNSPECIFIED\x10\x00\x12\x1a\n" +
 	"\x16FORWARD_STATUS_SETTLED\x10\x01\x12\x19\n" +
-	"\x15FORWARD_STATUS_FAILED\x10\x02B7Z5harborlane.example/spliced/proto/spliced/v1;splicedv1b\x06proto3"
+	"\x15FORWARD_STATUS_FAILED\x10\x02*\xa5\x01\n" +
+	"\n" +
+	"HtlcStatus\x12\x1b\n" +
+	"\x17HTLC_STATUS_UNSPECIFIED\x10\x00\x12\x14\n" +
+	"\x10HTLC_STATUS_HELD\x10\x01\x12\x17\n" +
+	"\x13HTLC_STATUS_PENDING\x10\x02\x12\x18\n" +
+	"\x14HTLC_STATUS_SETTLING\x10\x03\x12\x17\n" +
+	"\x13HTLC_STATUS_FAILING\x10\x04\x12\x18\n" +
+	"\x14HTLC_STATUS_ON_CHAIN\x10\x05B7Z5harborlane.example/spliced/proto/spliced/v1;splicedv1b\x06proto3"
 
 var (
 	file_spliced_v1_forwards_proto_rawDescOnce sync.Once
@@ -674,39 +898,44 @@ func file_spliced_v1_forwards_proto_rawDescGZIP() []byte {
 	return file_spliced_v1_forwards_proto_rawDescData
 }
 
-var file_spliced_v1_forwards_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_spliced_v1_forwards_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_spliced_v1_forwards_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
+var file_spliced_v1_forwards_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_spliced_v1_forwards_proto_goTypes = []any{
 	(ForwardStatus)(0),            // 0: spliced.v1.ForwardStatus
-	(*Forward)(nil),               // 1: spliced.v1.Forward
-	(*HistoryGap)(nil),            // 2: spliced.v1.HistoryGap
-	(*ListForwardsRequest)(nil),   // 3: spliced.v1.ListForwardsRequest
-	(*ListForwardsResponse)(nil),  // 4: spliced.v1.ListForwardsResponse
-	(*ChannelActivity)(nil),       // 5: spliced.v1.ChannelActivity
-	(*ForwardVolume)(nil),         // 6: spliced.v1.ForwardVolume
-	(*timestamppb.Timestamp)(nil), // 7: google.protobuf.Timestamp
+	(HtlcStatus)(0),               // 1: spliced.v1.HtlcStatus
+	(*Forward)(nil),               // 2: spliced.v1.Forward
+	(*HistoryGap)(nil),            // 3: spliced.v1.HistoryGap
+	(*ListForwardsRequest)(nil),   // 4: spliced.v1.ListForwardsRequest
+	(*ListForwardsResponse)(nil),  // 5: spliced.v1.ListForwardsResponse
+	(*Htlc)(nil),                  // 6: spliced.v1.Htlc
+	(*ChannelActivity)(nil),       // 7: spliced.v1.ChannelActivity
+	(*ForwardVolume)(nil),         // 8: spliced.v1.ForwardVolume
+	(*timestamppb.Timestamp)(nil), // 9: google.protobuf.Timestamp
 }
 var file_spliced_v1_forwards_proto_depIdxs = []int32{
-	7,  // 0: spliced.v1.Forward.ended_at:type_name -> google.protobuf.Timestamp
+	9,  // 0: spliced.v1.Forward.ended_at:type_name -> google.protobuf.Timestamp
 	0,  // 1: spliced.v1.Forward.status:type_name -> spliced.v1.ForwardStatus
-	7,  // 2: spliced.v1.HistoryGap.from:type_name -> google.protobuf.Timestamp
-	7,  // 3: spliced.v1.HistoryGap.until:type_name -> google.protobuf.Timestamp
+	9,  // 2: spliced.v1.HistoryGap.from:type_name -> google.protobuf.Timestamp
+	9,  // 3: spliced.v1.HistoryGap.until:type_name -> google.protobuf.Timestamp
 	0,  // 4: spliced.v1.ListForwardsRequest.status:type_name -> spliced.v1.ForwardStatus
-	7,  // 5: spliced.v1.ListForwardsRequest.ended_from:type_name -> google.protobuf.Timestamp
-	7,  // 6: spliced.v1.ListForwardsRequest.ended_until:type_name -> google.protobuf.Timestamp
-	1,  // 7: spliced.v1.ListForwardsResponse.forwards:type_name -> spliced.v1.Forward
-	2,  // 8: spliced.v1.ListForwardsResponse.gaps:type_name -> spliced.v1.HistoryGap
-	7,  // 9: spliced.v1.ListForwardsResponse.kept_from:type_name -> google.protobuf.Timestamp
-	7,  // 10: spliced.v1.ChannelActivity.since:type_name -> google.protobuf.Timestamp
-	7,  // 11: spliced.v1.ChannelActivity.last_seen_at:type_name -> google.protobuf.Timestamp
-	7,  // 12: spliced.v1.ChannelActivity.last_used_at:type_name -> google.protobuf.Timestamp
-	6,  // 13: spliced.v1.ChannelActivity.incoming:type_name -> spliced.v1.ForwardVolume
-	6,  // 14: spliced.v1.ChannelActivity.outgoing:type_name -> spliced.v1.ForwardVolume
-	15, // [15:15] is the sub-list for method output_type
-	15, // [15:15] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	9,  // 5: spliced.v1.ListForwardsRequest.ended_from:type_name -> google.protobuf.Timestamp
+	9,  // 6: spliced.v1.ListForwardsRequest.ended_until:type_name -> google.protobuf.Timestamp
+	2,  // 7: spliced.v1.ListForwardsResponse.forwards:type_name -> spliced.v1.Forward
+	3,  // 8: spliced.v1.ListForwardsResponse.gaps:type_name -> spliced.v1.HistoryGap
+	9,  // 9: spliced.v1.ListForwardsResponse.kept_from:type_name -> google.protobuf.Timestamp
+	6,  // 10: spliced.v1.ListForwardsResponse.in_flight:type_name -> spliced.v1.Htlc
+	1,  // 11: spliced.v1.Htlc.status:type_name -> spliced.v1.HtlcStatus
+	9,  // 12: spliced.v1.Htlc.since:type_name -> google.protobuf.Timestamp
+	9,  // 13: spliced.v1.ChannelActivity.since:type_name -> google.protobuf.Timestamp
+	9,  // 14: spliced.v1.ChannelActivity.last_seen_at:type_name -> google.protobuf.Timestamp
+	9,  // 15: spliced.v1.ChannelActivity.last_used_at:type_name -> google.protobuf.Timestamp
+	8,  // 16: spliced.v1.ChannelActivity.incoming:type_name -> spliced.v1.ForwardVolume
+	8,  // 17: spliced.v1.ChannelActivity.outgoing:type_name -> spliced.v1.ForwardVolume
+	18, // [18:18] is the sub-list for method output_type
+	18, // [18:18] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_spliced_v1_forwards_proto_init() }
@@ -719,8 +948,8 @@ func file_spliced_v1_forwards_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_spliced_v1_forwards_proto_rawDesc), len(file_spliced_v1_forwards_proto_rawDesc)),
-			NumEnums:      1,
-			NumMessages:   6,
+			NumEnums:      2,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -21,6 +21,64 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+type VaultStatus int32
+
+const (
+	VaultStatus_VAULT_STATUS_UNSPECIFIED VaultStatus = 0
+	// The node has just started. Requests that change something wait.
+	VaultStatus_VAULT_STATUS_CONNECTING VaultStatus = 1
+	VaultStatus_VAULT_STATUS_ATTACHED   VaultStatus = 2
+	// The vault does not answer. The node has no peers and refuses changes, but it guards its channels on chain.
+	VaultStatus_VAULT_STATUS_DETACHED VaultStatus = 3
+	// Another device has restored the wallet, so this one stays detached.
+	VaultStatus_VAULT_STATUS_SUPERSEDED VaultStatus = 4
+)
+
+// Enum value maps for VaultStatus.
+var (
+	VaultStatus_name = map[int32]string{
+		0: "VAULT_STATUS_UNSPECIFIED",
+		1: "VAULT_STATUS_CONNECTING",
+		2: "VAULT_STATUS_ATTACHED",
+		3: "VAULT_STATUS_DETACHED",
+		4: "VAULT_STATUS_SUPERSEDED",
+	}
+	VaultStatus_value = map[string]int32{
+		"VAULT_STATUS_UNSPECIFIED": 0,
+		"VAULT_STATUS_CONNECTING":  1,
+		"VAULT_STATUS_ATTACHED":    2,
+		"VAULT_STATUS_DETACHED":    3,
+		"VAULT_STATUS_SUPERSEDED":  4,
+	}
+)
+
+func (x VaultStatus) Enum() *VaultStatus {
+	p := new(VaultStatus)
+	*p = x
+	return p
+}
+
+func (x VaultStatus) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (VaultStatus) Descriptor() protoreflect.EnumDescriptor {
+	return file_spliced_v1_recovery_proto_enumTypes[0].Descriptor()
+}
+
+func (VaultStatus) Type() protoreflect.EnumType {
+	return &file_spliced_v1_recovery_proto_enumTypes[0]
+}
+
+func (x VaultStatus) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use VaultStatus.Descriptor instead.
+func (VaultStatus) EnumDescriptor() ([]byte, []int) {
+	return file_spliced_v1_recovery_proto_rawDescGZIP(), []int{0}
+}
+
 // Recovery says what is left of a restore from a stale backup.
 type Recovery struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -30,8 +88,10 @@ type Recovery struct {
 	StaleChannels int32 `protobuf:"varint,2,opt,name=stale_channels,json=staleChannels,proto3" json:"stale_channels,omitempty"`
 	// Our share of them, as the stale state has it.
 	StaleBalanceSat int64 `protobuf:"varint,3,opt,name=stale_balance_sat,json=staleBalanceSat,proto3" json:"stale_balance_sat,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Absent unless the node is a wallet that keeps its state in a vault.
+	Vault         *Vault `protobuf:"bytes,10,opt,name=vault,proto3" json:"vault,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Recovery) Reset() {
@@ -85,6 +145,111 @@ func (x *Recovery) GetStaleBalanceSat() int64 {
 	return 0
 }
 
+func (x *Recovery) GetVault() *Vault {
+	if x != nil {
+		return x.Vault
+	}
+	return nil
+}
+
+// Vault says how a wallet stands with its vault.
+type Vault struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Address string                 `protobuf:"bytes,1,opt,name=address,proto3" json:"address,omitempty"`
+	Status  VaultStatus            `protobuf:"varint,2,opt,name=status,proto3,enum=spliced.v1.VaultStatus" json:"status,omitempty"`
+	// The vault has all of the wallet's state, so that a new device can restore it.
+	Protected bool `protobuf:"varint,3,opt,name=protected,proto3" json:"protected,omitempty"`
+	// That restore would be exact. This is false during payments, and in the foreground.
+	Sealed bool `protobuf:"varint,4,opt,name=sealed,proto3" json:"sealed,omitempty"`
+	// The wallet has been restored, and begins nothing until its hub has confirmed its channels, or until Recover.
+	AwaitsHub bool `protobuf:"varint,5,opt,name=awaits_hub,json=awaitsHub,proto3" json:"awaits_hub,omitempty"`
+	// What needs attention, or empty.
+	Alarm string `protobuf:"bytes,6,opt,name=alarm,proto3" json:"alarm,omitempty"`
+	// The wallet's key at the vault, in hex, by which the vault's wakes name it.
+	WalletKey     string `protobuf:"bytes,7,opt,name=wallet_key,json=walletKey,proto3" json:"wallet_key,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Vault) Reset() {
+	*x = Vault{}
+	mi := &file_spliced_v1_recovery_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Vault) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Vault) ProtoMessage() {}
+
+func (x *Vault) ProtoReflect() protoreflect.Message {
+	mi := &file_spliced_v1_recovery_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Vault.ProtoReflect.Descriptor instead.
+func (*Vault) Descriptor() ([]byte, []int) {
+	return file_spliced_v1_recovery_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Vault) GetAddress() string {
+	if x != nil {
+		return x.Address
+	}
+	return ""
+}
+
+func (x *Vault) GetStatus() VaultStatus {
+	if x != nil {
+		return x.Status
+	}
+	return VaultStatus_VAULT_STATUS_UNSPECIFIED
+}
+
+func (x *Vault) GetProtected() bool {
+	if x != nil {
+		return x.Protected
+	}
+	return false
+}
+
+func (x *Vault) GetSealed() bool {
+	if x != nil {
+		return x.Sealed
+	}
+	return false
+}
+
+func (x *Vault) GetAwaitsHub() bool {
+	if x != nil {
+		return x.AwaitsHub
+	}
+	return false
+}
+
+func (x *Vault) GetAlarm() string {
+	if x != nil {
+		return x.Alarm
+	}
+	return ""
+}
+
+func (x *Vault) GetWalletKey() string {
+	if x != nil {
+		return x.WalletKey
+	}
+	return ""
+}
+
 type GetRecoveryRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -93,7 +258,7 @@ type GetRecoveryRequest struct {
 
 func (x *GetRecoveryRequest) Reset() {
 	*x = GetRecoveryRequest{}
-	mi := &file_spliced_v1_recovery_proto_msgTypes[1]
+	mi := &file_spliced_v1_recovery_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -105,7 +270,7 @@ func (x *GetRecoveryRequest) String() string {
 func (*GetRecoveryRequest) ProtoMessage() {}
 
 func (x *GetRecoveryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_recovery_proto_msgTypes[1]
+	mi := &file_spliced_v1_recovery_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -118,7 +283,7 @@ func (x *GetRecoveryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRecoveryRequest.ProtoReflect.Descriptor instead.
 func (*GetRecoveryRequest) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_recovery_proto_rawDescGZIP(), []int{1}
+	return file_spliced_v1_recovery_proto_rawDescGZIP(), []int{2}
 }
 
 type GetRecoveryResponse struct {
@@ -130,7 +295,7 @@ type GetRecoveryResponse struct {
 
 func (x *GetRecoveryResponse) Reset() {
 	*x = GetRecoveryResponse{}
-	mi := &file_spliced_v1_recovery_proto_msgTypes[2]
+	mi := &file_spliced_v1_recovery_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -142,7 +307,7 @@ func (x *GetRecoveryResponse) String() string {
 func (*GetRecoveryResponse) ProtoMessage() {}
 
 func (x *GetRecoveryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_recovery_proto_msgTypes[2]
+	mi := &file_spliced_v1_recovery_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -155,7 +320,7 @@ func (x *GetRecoveryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRecoveryResponse.ProtoReflect.Descriptor instead.
 func (*GetRecoveryResponse) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_recovery_proto_rawDescGZIP(), []int{2}
+	return file_spliced_v1_recovery_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *GetRecoveryResponse) GetRecovery() *Recovery {
@@ -173,7 +338,7 @@ type RecoverRequest struct {
 
 func (x *RecoverRequest) Reset() {
 	*x = RecoverRequest{}
-	mi := &file_spliced_v1_recovery_proto_msgTypes[3]
+	mi := &file_spliced_v1_recovery_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -185,7 +350,7 @@ func (x *RecoverRequest) String() string {
 func (*RecoverRequest) ProtoMessage() {}
 
 func (x *RecoverRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_recovery_proto_msgTypes[3]
+	mi := &file_spliced_v1_recovery_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -198,7 +363,7 @@ func (x *RecoverRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverRequest.ProtoReflect.Descriptor instead.
 func (*RecoverRequest) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_recovery_proto_rawDescGZIP(), []int{3}
+	return file_spliced_v1_recovery_proto_rawDescGZIP(), []int{4}
 }
 
 type RecoverResponse struct {
@@ -210,7 +375,7 @@ type RecoverResponse struct {
 
 func (x *RecoverResponse) Reset() {
 	*x = RecoverResponse{}
-	mi := &file_spliced_v1_recovery_proto_msgTypes[4]
+	mi := &file_spliced_v1_recovery_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -222,7 +387,7 @@ func (x *RecoverResponse) String() string {
 func (*RecoverResponse) ProtoMessage() {}
 
 func (x *RecoverResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_recovery_proto_msgTypes[4]
+	mi := &file_spliced_v1_recovery_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -235,7 +400,7 @@ func (x *RecoverResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverResponse.ProtoReflect.Descriptor instead.
 func (*RecoverResponse) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_recovery_proto_rawDescGZIP(), []int{4}
+	return file_spliced_v1_recovery_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *RecoverResponse) GetRecovery() *Recovery {
@@ -253,7 +418,7 @@ type BackupRequest struct {
 
 func (x *BackupRequest) Reset() {
 	*x = BackupRequest{}
-	mi := &file_spliced_v1_recovery_proto_msgTypes[5]
+	mi := &file_spliced_v1_recovery_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -265,7 +430,7 @@ func (x *BackupRequest) String() string {
 func (*BackupRequest) ProtoMessage() {}
 
 func (x *BackupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_recovery_proto_msgTypes[5]
+	mi := &file_spliced_v1_recovery_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -278,7 +443,7 @@ func (x *BackupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupRequest.ProtoReflect.Descriptor instead.
 func (*BackupRequest) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_recovery_proto_rawDescGZIP(), []int{5}
+	return file_spliced_v1_recovery_proto_rawDescGZIP(), []int{6}
 }
 
 type BackupResponse struct {
@@ -291,7 +456,7 @@ type BackupResponse struct {
 
 func (x *BackupResponse) Reset() {
 	*x = BackupResponse{}
-	mi := &file_spliced_v1_recovery_proto_msgTypes[6]
+	mi := &file_spliced_v1_recovery_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -303,7 +468,7 @@ func (x *BackupResponse) String() string {
 func (*BackupResponse) ProtoMessage() {}
 
 func (x *BackupResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_recovery_proto_msgTypes[6]
+	mi := &file_spliced_v1_recovery_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -316,7 +481,7 @@ func (x *BackupResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupResponse.ProtoReflect.Descriptor instead.
 func (*BackupResponse) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_recovery_proto_rawDescGZIP(), []int{6}
+	return file_spliced_v1_recovery_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *BackupResponse) GetData() []byte {
@@ -331,11 +496,23 @@ var File_spliced_v1_recovery_proto protoreflect.FileDescriptor
 const file_spliced_v1_recovery_proto_rawDesc = "" +
 	"\n" +
 	"\x19spliced/v1/recovery.proto\x12\n" +
-	"spliced.v1\"u\n" +
+	"spliced.v1\"\x9e\x01\n" +
 	"\bRecovery\x12\x16\n" +
 	"\x06needed\x18\x01 \x01(\bR\x06needed\x12%\n" +
 	"\x0estale_channels\x18\x02 \x01(\x05R\rstaleChannels\x12*\n" +
-	"\x11stale_balance_sat\x18\x03 \x01(\x03R\x0fstaleBalanceSat\"\x14\n" +
+	"\x11stale_balance_sat\x18\x03 \x01(\x03R\x0fstaleBalanceSat\x12'\n" +
+	"\x05vault\x18\n" +
+	" \x01(\v2\x11.spliced.v1.VaultR\x05vault\"\xdc\x01\n" +
+	"\x05Vault\x12\x18\n" +
+	"\aaddress\x18\x01 \x01(\tR\aaddress\x12/\n" +
+	"\x06status\x18\x02 \x01(\x0e2\x17.spliced.v1.VaultStatusR\x06status\x12\x1c\n" +
+	"\tprotected\x18\x03 \x01(\bR\tprotected\x12\x16\n" +
+	"\x06sealed\x18\x04 \x01(\bR\x06sealed\x12\x1d\n" +
+	"\n" +
+	"awaits_hub\x18\x05 \x01(\bR\tawaitsHub\x12\x14\n" +
+	"\x05alarm\x18\x06 \x01(\tR\x05alarm\x12\x1d\n" +
+	"\n" +
+	"wallet_key\x18\a \x01(\tR\twalletKey\"\x14\n" +
 	"\x12GetRecoveryRequest\"G\n" +
 	"\x13GetRecoveryResponse\x120\n" +
 	"\brecovery\x18\x01 \x01(\v2\x14.spliced.v1.RecoveryR\brecovery\"\x10\n" +
@@ -344,7 +521,13 @@ const file_spliced_v1_recovery_proto_rawDesc = "" +
 	"\brecovery\x18\x01 \x01(\v2\x14.spliced.v1.RecoveryR\brecovery\"\x0f\n" +
 	"\rBackupRequest\"$\n" +
 	"\x0eBackupResponse\x12\x12\n" +
-	"\x04data\x18\x01 \x01(\fR\x04dataB7Z5harborlane.example/spliced/proto/spliced/v1;splicedv1b\x06proto3"
+	"\x04data\x18\x01 \x01(\fR\x04data*\x9b\x01\n" +
+	"\vVaultStatus\x12\x1c\n" +
+	"\x18VAULT_STATUS_UNSPECIFIED\x10\x00\x12\x1b\n" +
+	"\x17VAULT_STATUS_CONNECTING\x10\x01\x12\x19\n" +
+	"\x15VAULT_STATUS_ATTACHED\x10\x02\x12\x19\n" +
+	"\x15VAULT_STATUS_DETACHED\x10\x03\x12\x1b\n" +
+	"\x17VAULT_STATUS_SUPERSEDED\x10\x04B7Z5harborlane.example/spliced/proto/spliced/v1;splicedv1b\x06proto3"
 
 var (
 	file_spliced_v1_recovery_proto_rawDescOnce sync.Once
@@ -358,24 +541,29 @@ func file_spliced_v1_recovery_proto_rawDescGZIP() []byte {
 	return file_spliced_v1_recovery_proto_rawDescData
 }
 
-var file_spliced_v1_recovery_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_spliced_v1_recovery_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
+var file_spliced_v1_recovery_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_spliced_v1_recovery_proto_goTypes = []any{
-	(*Recovery)(nil),            // 0: spliced.v1.Recovery
-	(*GetRecoveryRequest)(nil),  // 1: spliced.v1.GetRecoveryRequest
-	(*GetRecoveryResponse)(nil), // 2: spliced.v1.GetRecoveryResponse
-	(*RecoverRequest)(nil),      // 3: spliced.v1.RecoverRequest
-	(*RecoverResponse)(nil),     // 4: spliced.v1.RecoverResponse
-	(*BackupRequest)(nil),       // 5: spliced.v1.BackupRequest
-	(*BackupResponse)(nil),      // 6: spliced.v1.BackupResponse
+	(VaultStatus)(0),            // 0: spliced.v1.VaultStatus
+	(*Recovery)(nil),            // 1: spliced.v1.Recovery
+	(*Vault)(nil),               // 2: spliced.v1.Vault
+	(*GetRecoveryRequest)(nil),  // 3: spliced.v1.GetRecoveryRequest
+	(*GetRecoveryResponse)(nil), // 4: spliced.v1.GetRecoveryResponse
+	(*RecoverRequest)(nil),      // 5: spliced.v1.RecoverRequest
+	(*RecoverResponse)(nil),     // 6: spliced.v1.RecoverResponse
+	(*BackupRequest)(nil),       // 7: spliced.v1.BackupRequest
+	(*BackupResponse)(nil),      // 8: spliced.v1.BackupResponse
 }
 var file_spliced_v1_recovery_proto_depIdxs = []int32{
-	0, // 0: spliced.v1.GetRecoveryResponse.recovery:type_name -> spliced.v1.Recovery
-	0, // 1: spliced.v1.RecoverResponse.recovery:type_name -> spliced.v1.Recovery
-	2, // [2:2] is the sub-list for method output_type
-	2, // [2:2] is the sub-list for method input_type
-	2, // [2:2] is the sub-list for extension type_name
-	2, // [2:2] is the sub-list for extension extendee
-	0, // [0:2] is the sub-list for field type_name
+	2, // 0: spliced.v1.Recovery.vault:type_name -> spliced.v1.Vault
+	0, // 1: spliced.v1.Vault.status:type_name -> spliced.v1.VaultStatus
+	1, // 2: spliced.v1.GetRecoveryResponse.recovery:type_name -> spliced.v1.Recovery
+	1, // 3: spliced.v1.RecoverResponse.recovery:type_name -> spliced.v1.Recovery
+	4, // [4:4] is the sub-list for method output_type
+	4, // [4:4] is the sub-list for method input_type
+	4, // [4:4] is the sub-list for extension type_name
+	4, // [4:4] is the sub-list for extension extendee
+	0, // [0:4] is the sub-list for field type_name
 }
 
 func init() { file_spliced_v1_recovery_proto_init() }
@@ -388,13 +576,14 @@ func file_spliced_v1_recovery_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_spliced_v1_recovery_proto_rawDesc), len(file_spliced_v1_recovery_proto_rawDesc)),
-			NumEnums:      0,
-			NumMessages:   7,
+			NumEnums:      1,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
 		GoTypes:           file_spliced_v1_recovery_proto_goTypes,
 		DependencyIndexes: file_spliced_v1_recovery_proto_depIdxs,
+		EnumInfos:         file_spliced_v1_recovery_proto_enumTypes,
 		MessageInfos:      file_spliced_v1_recovery_proto_msgTypes,
 	}.Build()
 	File_spliced_v1_recovery_proto = out.File

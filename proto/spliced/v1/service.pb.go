@@ -70,7 +70,10 @@ type GetInfoResponse struct {
 	Addresses []string `protobuf:"bytes,7,rep,name=addresses,proto3" json:"addresses,omitempty"`
 	Policy    *Policy  `protobuf:"bytes,8,opt,name=policy,proto3" json:"policy,omitempty"`
 	// Why this machine cannot see the chain, if it cannot. It then takes no new payment.
-	Blind         string `protobuf:"bytes,9,opt,name=blind,proto3" json:"blind,omitempty"`
+	Blind string `protobuf:"bytes,9,opt,name=blind,proto3" json:"blind,omitempty"`
+	// Changes whenever the node may have forgotten idempotency keys. Store it with a new key, and send it with each attempt.
+	// It is empty if the control group has not answered within a second, or the cluster's upgrade is not finalized.
+	History       string `protobuf:"bytes,20,opt,name=history,proto3" json:"history,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -168,6 +171,13 @@ func (x *GetInfoResponse) GetBlind() string {
 	return ""
 }
 
+func (x *GetInfoResponse) GetHistory() string {
+	if x != nil {
+		return x.History
+	}
+	return ""
+}
+
 type GetBalanceRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -211,7 +221,9 @@ type GetBalanceResponse struct {
 	// Why a node that has lost records may own more than this. Empty on any other.
 	Incomplete []string `protobuf:"bytes,3,rep,name=incomplete,proto3" json:"incomplete,omitempty"`
 	// Why it may be out of date, or empty: the node cannot see the chain, or is still reading it.
-	Stale         string `protobuf:"bytes,4,opt,name=stale,proto3" json:"stale,omitempty"`
+	Stale string `protobuf:"bytes,4,opt,name=stale,proto3" json:"stale,omitempty"`
+	// All that the node owns, in channels and on chain, with each coin counted once. It leaves out payments in flight and deposits in the mempool.
+	TotalMsat     int64 `protobuf:"varint,30,opt,name=total_msat,json=totalMsat,proto3" json:"total_msat,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -272,6 +284,13 @@ func (x *GetBalanceResponse) GetStale() string {
 		return x.Stale
 	}
 	return ""
+}
+
+func (x *GetBalanceResponse) GetTotalMsat() int64 {
+	if x != nil {
+		return x.TotalMsat
+	}
+	return 0
 }
 
 type ConnectPeerRequest struct {
@@ -640,7 +659,9 @@ func (x *ListPeersResponse) GetNextPageToken() string {
 type NewAddressRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Whatever is paid to the address is spliced into the largest channel. Not for a hub.
-	SwapIn        bool `protobuf:"varint,1,opt,name=swap_in,json=swapIn,proto3" json:"swap_in,omitempty"`
+	SwapIn bool `protobuf:"varint,1,opt,name=swap_in,json=swapIn,proto3" json:"swap_in,omitempty"`
+	// Gives the last address of that kind again, until a block has paid it or a later one. It is for a screen that asks each time it is shown.
+	Current       bool `protobuf:"varint,30,opt,name=current,proto3" json:"current,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -678,6 +699,13 @@ func (*NewAddressRequest) Descriptor() ([]byte, []int) {
 func (x *NewAddressRequest) GetSwapIn() bool {
 	if x != nil {
 		return x.SwapIn
+	}
+	return false
+}
+
+func (x *NewAddressRequest) GetCurrent() bool {
+	if x != nil {
+		return x.Current
 	}
 	return false
 }
@@ -844,7 +872,13 @@ type WithdrawRequest struct {
 	// Optional: "first", or the attempt_token of this request's last failure.
 	AttemptToken string `protobuf:"bytes,6,opt,name=attempt_token,json=attemptToken,proto3" json:"attempt_token,omitempty"`
 	// Refuses a higher fee, but does not bound later bumps. Zero is the same default as for a splice of the amount.
-	FeeLimitSat   int64 `protobuf:"varint,15,opt,name=fee_limit_sat,json=feeLimitSat,proto3" json:"fee_limit_sat,omitempty"`
+	FeeLimitSat int64 `protobuf:"varint,15,opt,name=fee_limit_sat,json=feeLimitSat,proto3" json:"fee_limit_sat,omitempty"`
+	// For the admin token: the name of the token whose call this repeats.
+	KeyOwner string `protobuf:"bytes,20,opt,name=key_owner,json=keyOwner,proto3" json:"key_owner,omitempty"`
+	// Optional: the history that GetInfo gave before this key's first attempt. It needs attempt_token.
+	History string `protobuf:"bytes,21,opt,name=history,proto3" json:"history,omitempty"`
+	// For the history, of up to 639 bytes. Nobody else sees it.
+	Description   string `protobuf:"bytes,30,opt,name=description,proto3" json:"description,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -928,13 +962,36 @@ func (x *WithdrawRequest) GetFeeLimitSat() int64 {
 	return 0
 }
 
+func (x *WithdrawRequest) GetKeyOwner() string {
+	if x != nil {
+		return x.KeyOwner
+	}
+	return ""
+}
+
+func (x *WithdrawRequest) GetHistory() string {
+	if x != nil {
+		return x.History
+	}
+	return ""
+}
+
+func (x *WithdrawRequest) GetDescription() string {
+	if x != nil {
+		return x.Description
+	}
+	return ""
+}
+
 type WithdrawResponse struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Txid      string                 `protobuf:"bytes,1,opt,name=txid,proto3" json:"txid,omitempty"`
 	FeeSat    int64                  `protobuf:"varint,2,opt,name=fee_sat,json=feeSat,proto3" json:"fee_sat,omitempty"`
 	AmountSat int64                  `protobuf:"varint,3,opt,name=amount_sat,json=amountSat,proto3" json:"amount_sat,omitempty"`
 	// Set if the chain server has refused the transaction within 2 s. The node goes on sending it, and ListTransactions says how that goes.
-	Warning       string `protobuf:"bytes,4,opt,name=warning,proto3" json:"warning,omitempty"`
+	Warning string `protobuf:"bytes,4,opt,name=warning,proto3" json:"warning,omitempty"`
+	// With `all`, the sum of the small coins that did not fit the fee limit or the transaction. Another call sends them.
+	LeftOutSat    int64 `protobuf:"varint,5,opt,name=left_out_sat,json=leftOutSat,proto3" json:"left_out_sat,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -995,6 +1052,13 @@ func (x *WithdrawResponse) GetWarning() string {
 		return x.Warning
 	}
 	return ""
+}
+
+func (x *WithdrawResponse) GetLeftOutSat() int64 {
+	if x != nil {
+		return x.LeftOutSat
+	}
+	return 0
 }
 
 type ListTransactionsRequest struct {
@@ -1217,7 +1281,11 @@ type OpenChannelsRequest struct {
 	// Refuses a higher fee, but does not bound later bumps. Zero is the same default as for a splice of the amount.
 	FeeLimitSat int64 `protobuf:"varint,15,opt,name=fee_limit_sat,json=feeLimitSat,proto3" json:"fee_limit_sat,omitempty"`
 	// In place of the capacity_sat of a single channel: the wallet's spendable coins, less the fee, the anchor reserve and 20,000 sat for fee bumps.
-	All           bool `protobuf:"varint,6,opt,name=all,proto3" json:"all,omitempty"`
+	All bool `protobuf:"varint,6,opt,name=all,proto3" json:"all,omitempty"`
+	// For the admin token: the name of the token whose call this repeats.
+	KeyOwner string `protobuf:"bytes,20,opt,name=key_owner,json=keyOwner,proto3" json:"key_owner,omitempty"`
+	// Optional: the history that GetInfo gave before this key's first attempt. It needs attempt_token.
+	History       string `protobuf:"bytes,21,opt,name=history,proto3" json:"history,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1292,6 +1360,20 @@ func (x *OpenChannelsRequest) GetAll() bool {
 		return x.All
 	}
 	return false
+}
+
+func (x *OpenChannelsRequest) GetKeyOwner() string {
+	if x != nil {
+		return x.KeyOwner
+	}
+	return ""
+}
+
+func (x *OpenChannelsRequest) GetHistory() string {
+	if x != nil {
+		return x.History
+	}
+	return ""
 }
 
 type NewChannel struct {
@@ -1788,7 +1870,10 @@ type CloseChannelRequest struct {
 	Force bool `protobuf:"varint,2,opt,name=force,proto3" json:"force,omitempty"`
 	// With force, publish at once even if the node's disk may be a stale backup. If that commitment has been
 	// revoked, the peer takes the whole channel.
-	AcceptRisk    bool `protobuf:"varint,3,opt,name=accept_risk,json=acceptRisk,proto3" json:"accept_risk,omitempty"`
+	AcceptRisk bool `protobuf:"varint,3,opt,name=accept_risk,json=acceptRisk,proto3" json:"accept_risk,omitempty"`
+	// A segwit address that gets our balance in place of the wallet. It is for the admin token of a phone, and a close that has not begun.
+	// If the close ends up forced, the money goes to the wallet.
+	Address       string `protobuf:"bytes,30,opt,name=address,proto3" json:"address,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1842,6 +1927,13 @@ func (x *CloseChannelRequest) GetAcceptRisk() bool {
 		return x.AcceptRisk
 	}
 	return false
+}
+
+func (x *CloseChannelRequest) GetAddress() string {
+	if x != nil {
+		return x.Address
+	}
+	return ""
 }
 
 type CloseChannelResponse struct {
@@ -1954,8 +2046,10 @@ type QuoteChannelResponse struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
 	NodeId         string                 `protobuf:"bytes,1,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
 	OpeningFeeMsat int64                  `protobuf:"varint,2,opt,name=opening_fee_msat,json=openingFeeMsat,proto3" json:"opening_fee_msat,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The most of a new channel that the wallet could not spend until it closes. A splice adds none. It is zero if unknown, as with a hub of 0.5.0.
+	ReserveSat    int64 `protobuf:"varint,3,opt,name=reserve_sat,json=reserveSat,proto3" json:"reserve_sat,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *QuoteChannelResponse) Reset() {
@@ -1998,6 +2092,13 @@ func (x *QuoteChannelResponse) GetNodeId() string {
 func (x *QuoteChannelResponse) GetOpeningFeeMsat() int64 {
 	if x != nil {
 		return x.OpeningFeeMsat
+	}
+	return 0
+}
+
+func (x *QuoteChannelResponse) GetReserveSat() int64 {
+	if x != nil {
+		return x.ReserveSat
 	}
 	return 0
 }
@@ -2095,8 +2196,12 @@ type CreateInvoiceRequest struct {
 	AttemptToken string `protobuf:"bytes,8,opt,name=attempt_token,json=attemptToken,proto3" json:"attempt_token,omitempty"`
 	// The SHA-256 of a description that the payer gets another way, as in LNURL-pay. It takes the place of description.
 	DescriptionHash string `protobuf:"bytes,9,opt,name=description_hash,json=descriptionHash,proto3" json:"description_hash,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// For the admin token: the name of the token whose call this repeats.
+	KeyOwner string `protobuf:"bytes,20,opt,name=key_owner,json=keyOwner,proto3" json:"key_owner,omitempty"`
+	// Optional: the history that GetInfo gave before this key's first attempt. It needs attempt_token.
+	History       string `protobuf:"bytes,21,opt,name=history,proto3" json:"history,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CreateInvoiceRequest) Reset() {
@@ -2188,6 +2293,20 @@ func (x *CreateInvoiceRequest) GetAttemptToken() string {
 func (x *CreateInvoiceRequest) GetDescriptionHash() string {
 	if x != nil {
 		return x.DescriptionHash
+	}
+	return ""
+}
+
+func (x *CreateInvoiceRequest) GetKeyOwner() string {
+	if x != nil {
+		return x.KeyOwner
+	}
+	return ""
+}
+
+func (x *CreateInvoiceRequest) GetHistory() string {
+	if x != nil {
+		return x.History
 	}
 	return ""
 }
@@ -2427,8 +2546,12 @@ type GetInvoiceRequest struct {
 	PaymentHash string `protobuf:"bytes,1,opt,name=payment_hash,json=paymentHash,proto3" json:"payment_hash,omitempty"`
 	// Of an invoice that was made without a payment_hash.
 	IdempotencyKey string `protobuf:"bytes,2,opt,name=idempotency_key,json=idempotencyKey,proto3" json:"idempotency_key,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Asks for `final`. On a hub that takes an answer from every shard.
+	CheckFinal bool `protobuf:"varint,3,opt,name=check_final,json=checkFinal,proto3" json:"check_final,omitempty"`
+	// The name of the token whose key is meant, if that is another than the caller's.
+	KeyOwner      string `protobuf:"bytes,20,opt,name=key_owner,json=keyOwner,proto3" json:"key_owner,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GetInvoiceRequest) Reset() {
@@ -2471,6 +2594,20 @@ func (x *GetInvoiceRequest) GetPaymentHash() string {
 func (x *GetInvoiceRequest) GetIdempotencyKey() string {
 	if x != nil {
 		return x.IdempotencyKey
+	}
+	return ""
+}
+
+func (x *GetInvoiceRequest) GetCheckFinal() bool {
+	if x != nil {
+		return x.CheckFinal
+	}
+	return false
+}
+
+func (x *GetInvoiceRequest) GetKeyOwner() string {
+	if x != nil {
+		return x.KeyOwner
 	}
 	return ""
 }
@@ -2687,10 +2824,13 @@ func (x *RouteHint) GetHops() []*Hint {
 type QuotePaymentRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// As in PayInvoiceRequest.
-	Invoice       string `protobuf:"bytes,1,opt,name=invoice,proto3" json:"invoice,omitempty"`
-	AmountMsat    int64  `protobuf:"varint,2,opt,name=amount_msat,json=amountMsat,proto3" json:"amount_msat,omitempty"`
-	Channel       string `protobuf:"bytes,3,opt,name=channel,proto3" json:"channel,omitempty"`
-	TrustHub      bool   `protobuf:"varint,4,opt,name=trust_hub,json=trustHub,proto3" json:"trust_hub,omitempty"`
+	Invoice    string `protobuf:"bytes,1,opt,name=invoice,proto3" json:"invoice,omitempty"`
+	AmountMsat int64  `protobuf:"varint,2,opt,name=amount_msat,json=amountMsat,proto3" json:"amount_msat,omitempty"`
+	Channel    string `protobuf:"bytes,3,opt,name=channel,proto3" json:"channel,omitempty"`
+	TrustHub   bool   `protobuf:"varint,4,opt,name=trust_hub,json=trustHub,proto3" json:"trust_hub,omitempty"`
+	// In place of amount_msat: the most that the node can deliver after the fee. Pay that, with the quote's fee as the limit. The invoice
+	// must have no amount. Leave it out for a Lightning address, and the quote is at the hub's price for any payee.
+	All           bool `protobuf:"varint,30,opt,name=all,proto3" json:"all,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2749,6 +2889,13 @@ func (x *QuotePaymentRequest) GetChannel() string {
 func (x *QuotePaymentRequest) GetTrustHub() bool {
 	if x != nil {
 		return x.TrustHub
+	}
+	return false
+}
+
+func (x *QuotePaymentRequest) GetAll() bool {
+	if x != nil {
+		return x.All
 	}
 	return false
 }
@@ -2931,8 +3078,10 @@ func (x *PruneHistoryResponse) GetEvents() int64 {
 }
 
 type GetInvoiceResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Invoice       *Invoice               `protobuf:"bytes,1,opt,name=invoice,proto3" json:"invoice,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Invoice *Invoice               `protobuf:"bytes,1,opt,name=invoice,proto3" json:"invoice,omitempty"`
+	// Set only with check_final. The invoice is paid, and no close of a channel can change that.
+	Final         bool `protobuf:"varint,2,opt,name=final,proto3" json:"final,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2974,6 +3123,13 @@ func (x *GetInvoiceResponse) GetInvoice() *Invoice {
 	return nil
 }
 
+func (x *GetInvoiceResponse) GetFinal() bool {
+	if x != nil {
+		return x.Final
+	}
+	return false
+}
+
 type PayInvoiceRequest struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
 	IdempotencyKey string                 `protobuf:"bytes,1,opt,name=idempotency_key,json=idempotencyKey,proto3" json:"idempotency_key,omitempty"`
@@ -2988,7 +3144,11 @@ type PayInvoiceRequest struct {
 	// Optional: "first", or the attempt_token of this request's last failure.
 	AttemptToken string `protobuf:"bytes,6,opt,name=attempt_token,json=attemptToken,proto3" json:"attempt_token,omitempty"`
 	// Lets the hub find the route for an invoice that has no amount. A dishonest hub could then deliver less, and keep the rest.
-	TrustHub      bool `protobuf:"varint,7,opt,name=trust_hub,json=trustHub,proto3" json:"trust_hub,omitempty"`
+	TrustHub bool `protobuf:"varint,7,opt,name=trust_hub,json=trustHub,proto3" json:"trust_hub,omitempty"`
+	// For the admin token: the name of the token whose call this repeats.
+	KeyOwner string `protobuf:"bytes,20,opt,name=key_owner,json=keyOwner,proto3" json:"key_owner,omitempty"`
+	// Optional: the history that GetInfo gave before this key's first attempt. It needs attempt_token.
+	History       string `protobuf:"bytes,21,opt,name=history,proto3" json:"history,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3072,6 +3232,20 @@ func (x *PayInvoiceRequest) GetTrustHub() bool {
 	return false
 }
 
+func (x *PayInvoiceRequest) GetKeyOwner() string {
+	if x != nil {
+		return x.KeyOwner
+	}
+	return ""
+}
+
+func (x *PayInvoiceRequest) GetHistory() string {
+	if x != nil {
+		return x.History
+	}
+	return ""
+}
+
 type PayInvoiceResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Payment       *Payment               `protobuf:"bytes,1,opt,name=payment,proto3" json:"payment,omitempty"`
@@ -3128,7 +3302,11 @@ type KeysendRequest struct {
 	// The only one of our channels to use, if set.
 	Channel string `protobuf:"bytes,6,opt,name=channel,proto3" json:"channel,omitempty"`
 	// Optional: "first", or the attempt_token of this request's last failure.
-	AttemptToken  string `protobuf:"bytes,7,opt,name=attempt_token,json=attemptToken,proto3" json:"attempt_token,omitempty"`
+	AttemptToken string `protobuf:"bytes,7,opt,name=attempt_token,json=attemptToken,proto3" json:"attempt_token,omitempty"`
+	// For the admin token: the name of the token whose call this repeats.
+	KeyOwner string `protobuf:"bytes,20,opt,name=key_owner,json=keyOwner,proto3" json:"key_owner,omitempty"`
+	// Optional: the history that GetInfo gave before this key's first attempt. It needs attempt_token.
+	History       string `protobuf:"bytes,21,opt,name=history,proto3" json:"history,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3212,6 +3390,20 @@ func (x *KeysendRequest) GetAttemptToken() string {
 	return ""
 }
 
+func (x *KeysendRequest) GetKeyOwner() string {
+	if x != nil {
+		return x.KeyOwner
+	}
+	return ""
+}
+
+func (x *KeysendRequest) GetHistory() string {
+	if x != nil {
+		return x.History
+	}
+	return ""
+}
+
 type KeysendResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Payment       *Payment               `protobuf:"bytes,1,opt,name=payment,proto3" json:"payment,omitempty"`
@@ -3262,8 +3454,12 @@ type GetPaymentRequest struct {
 	PaymentHash string `protobuf:"bytes,1,opt,name=payment_hash,json=paymentHash,proto3" json:"payment_hash,omitempty"`
 	// The key of any payment, for a caller that got no answer. It does not find an invoice that 0.4.0 paid.
 	IdempotencyKey string `protobuf:"bytes,2,opt,name=idempotency_key,json=idempotencyKey,proto3" json:"idempotency_key,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The name of the token whose key is meant, if that is another than the caller's.
+	KeyOwner string `protobuf:"bytes,20,opt,name=key_owner,json=keyOwner,proto3" json:"key_owner,omitempty"`
+	// Optional: the history that the payment was asked for with. If that has ended, a missing payment is outcome_unknown.
+	History       string `protobuf:"bytes,21,opt,name=history,proto3" json:"history,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GetPaymentRequest) Reset() {
@@ -3306,6 +3502,20 @@ func (x *GetPaymentRequest) GetPaymentHash() string {
 func (x *GetPaymentRequest) GetIdempotencyKey() string {
 	if x != nil {
 		return x.IdempotencyKey
+	}
+	return ""
+}
+
+func (x *GetPaymentRequest) GetKeyOwner() string {
+	if x != nil {
+		return x.KeyOwner
+	}
+	return ""
+}
+
+func (x *GetPaymentRequest) GetHistory() string {
+	if x != nil {
+		return x.History
 	}
 	return ""
 }
@@ -3366,7 +3576,11 @@ type SpliceInRequest struct {
 	// Optional: "first", or the attempt_token of this request's last failure.
 	AttemptToken string `protobuf:"bytes,7,opt,name=attempt_token,json=attemptToken,proto3" json:"attempt_token,omitempty"`
 	// In place of amount_sat: the wallet's spendable coins, less the fee and the anchor reserve.
-	All           bool `protobuf:"varint,8,opt,name=all,proto3" json:"all,omitempty"`
+	All bool `protobuf:"varint,8,opt,name=all,proto3" json:"all,omitempty"`
+	// For the admin token: the name of the token whose call this repeats.
+	KeyOwner string `protobuf:"bytes,20,opt,name=key_owner,json=keyOwner,proto3" json:"key_owner,omitempty"`
+	// Optional: the history that GetInfo gave before this key's first attempt. It needs attempt_token.
+	History       string `protobuf:"bytes,21,opt,name=history,proto3" json:"history,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3457,6 +3671,20 @@ func (x *SpliceInRequest) GetAll() bool {
 	return false
 }
 
+func (x *SpliceInRequest) GetKeyOwner() string {
+	if x != nil {
+		return x.KeyOwner
+	}
+	return ""
+}
+
+func (x *SpliceInRequest) GetHistory() string {
+	if x != nil {
+		return x.History
+	}
+	return ""
+}
+
 type SpliceInResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Splice        *Splice                `protobuf:"bytes,1,opt,name=splice,proto3" json:"splice,omitempty"`
@@ -3516,7 +3744,13 @@ type SpliceOutRequest struct {
 	// In place of amount_sat: the most that the channel can pay now, after its reserve and the fee.
 	All bool `protobuf:"varint,8,opt,name=all,proto3" json:"all,omitempty"`
 	// Optional: "first", or the attempt_token of this request's last failure.
-	AttemptToken  string `protobuf:"bytes,9,opt,name=attempt_token,json=attemptToken,proto3" json:"attempt_token,omitempty"`
+	AttemptToken string `protobuf:"bytes,9,opt,name=attempt_token,json=attemptToken,proto3" json:"attempt_token,omitempty"`
+	// For the admin token: the name of the token whose call this repeats.
+	KeyOwner string `protobuf:"bytes,20,opt,name=key_owner,json=keyOwner,proto3" json:"key_owner,omitempty"`
+	// Optional: the history that GetInfo gave before this key's first attempt. It needs attempt_token.
+	History string `protobuf:"bytes,21,opt,name=history,proto3" json:"history,omitempty"`
+	// For the history, of up to 639 bytes. Nobody else sees it.
+	Description   string `protobuf:"bytes,30,opt,name=description,proto3" json:"description,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3614,6 +3848,27 @@ func (x *SpliceOutRequest) GetAttemptToken() string {
 	return ""
 }
 
+func (x *SpliceOutRequest) GetKeyOwner() string {
+	if x != nil {
+		return x.KeyOwner
+	}
+	return ""
+}
+
+func (x *SpliceOutRequest) GetHistory() string {
+	if x != nil {
+		return x.History
+	}
+	return ""
+}
+
+func (x *SpliceOutRequest) GetDescription() string {
+	if x != nil {
+		return x.Description
+	}
+	return ""
+}
+
 type SpliceOutResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Splice        *Splice                `protobuf:"bytes,1,opt,name=splice,proto3" json:"splice,omitempty"`
@@ -3663,7 +3918,9 @@ type CancelSpliceRequest struct {
 	Channel string                 `protobuf:"bytes,1,opt,name=channel,proto3" json:"channel,omitempty"`
 	// The idempotency key of the request to withdraw, which makes this call safe to repeat. If empty,
 	// the channel's newest request at the time of the call.
-	SpliceKey     string `protobuf:"bytes,2,opt,name=splice_key,json=spliceKey,proto3" json:"splice_key,omitempty"`
+	SpliceKey string `protobuf:"bytes,2,opt,name=splice_key,json=spliceKey,proto3" json:"splice_key,omitempty"`
+	// The name of the token whose key is meant, if that is another than the caller's.
+	KeyOwner      string `protobuf:"bytes,20,opt,name=key_owner,json=keyOwner,proto3" json:"key_owner,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3708,6 +3965,13 @@ func (x *CancelSpliceRequest) GetChannel() string {
 func (x *CancelSpliceRequest) GetSpliceKey() string {
 	if x != nil {
 		return x.SpliceKey
+	}
+	return ""
+}
+
+func (x *CancelSpliceRequest) GetKeyOwner() string {
+	if x != nil {
+		return x.KeyOwner
 	}
 	return ""
 }
@@ -3981,7 +4245,11 @@ type RunSettlementRequest struct {
 	// The most that each settlement may cost the hub, with all its bumps. Zero means the setting.
 	FeeBudgetSat int64 `protobuf:"varint,3,opt,name=fee_budget_sat,json=feeBudgetSat,proto3" json:"fee_budget_sat,omitempty"`
 	// Optional: "first", or the attempt_token of this request's last failure.
-	AttemptToken  string `protobuf:"bytes,4,opt,name=attempt_token,json=attemptToken,proto3" json:"attempt_token,omitempty"`
+	AttemptToken string `protobuf:"bytes,4,opt,name=attempt_token,json=attemptToken,proto3" json:"attempt_token,omitempty"`
+	// For the admin token: the name of the token whose call this repeats.
+	KeyOwner string `protobuf:"bytes,20,opt,name=key_owner,json=keyOwner,proto3" json:"key_owner,omitempty"`
+	// Optional: the history that GetInfo gave before this key's first attempt. It needs attempt_token.
+	History       string `protobuf:"bytes,21,opt,name=history,proto3" json:"history,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4040,6 +4308,20 @@ func (x *RunSettlementRequest) GetFeeBudgetSat() int64 {
 func (x *RunSettlementRequest) GetAttemptToken() string {
 	if x != nil {
 		return x.AttemptToken
+	}
+	return ""
+}
+
+func (x *RunSettlementRequest) GetKeyOwner() string {
+	if x != nil {
+		return x.KeyOwner
+	}
+	return ""
+}
+
+func (x *RunSettlementRequest) GetHistory() string {
+	if x != nil {
+		return x.History
 	}
 	return ""
 }
@@ -4811,7 +5093,11 @@ type BuyInboundRequest struct {
 	// As in QuoteChannelRequest.
 	Token string `protobuf:"bytes,6,opt,name=token,proto3" json:"token,omitempty"`
 	// Optional: "first", or the attempt_token of this request's last failure.
-	AttemptToken  string `protobuf:"bytes,7,opt,name=attempt_token,json=attemptToken,proto3" json:"attempt_token,omitempty"`
+	AttemptToken string `protobuf:"bytes,7,opt,name=attempt_token,json=attemptToken,proto3" json:"attempt_token,omitempty"`
+	// For the admin token: the name of the token whose call this repeats.
+	KeyOwner string `protobuf:"bytes,20,opt,name=key_owner,json=keyOwner,proto3" json:"key_owner,omitempty"`
+	// Optional: the history that GetInfo gave before this key's first attempt. It needs attempt_token.
+	History       string `protobuf:"bytes,21,opt,name=history,proto3" json:"history,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4891,6 +5177,20 @@ func (x *BuyInboundRequest) GetToken() string {
 func (x *BuyInboundRequest) GetAttemptToken() string {
 	if x != nil {
 		return x.AttemptToken
+	}
+	return ""
+}
+
+func (x *BuyInboundRequest) GetKeyOwner() string {
+	if x != nil {
+		return x.KeyOwner
+	}
+	return ""
+}
+
+func (x *BuyInboundRequest) GetHistory() string {
+	if x != nil {
+		return x.History
 	}
 	return ""
 }
@@ -5205,8 +5505,8 @@ var File_spliced_v1_service_proto protoreflect.FileDescriptor
 const file_spliced_v1_service_proto_rawDesc = "" +
 	"\n" +
 	"\x18spliced/v1/service.proto\x12\n" +
-	"spliced.v1\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x16spliced/v1/books.proto\x1a\x18spliced/v1/cluster.proto\x1a\x1dspliced/v1/destinations.proto\x1a\x19spliced/v1/forwards.proto\x1a\x16spliced/v1/graph.proto\x1a\x19spliced/v1/recovery.proto\x1a\x18spliced/v1/signing.proto\x1a\x17spliced/v1/tokens.proto\x1a\x16spliced/v1/types.proto\x1a\x19spliced/v1/webhooks.proto\"\x10\n" +
-	"\x0eGetInfoRequest\"\xa5\x02\n" +
+	"spliced.v1\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x16spliced/v1/books.proto\x1a\x18spliced/v1/cluster.proto\x1a\x1dspliced/v1/destinations.proto\x1a\x19spliced/v1/forwards.proto\x1a\x16spliced/v1/graph.proto\x1a\x18spliced/v1/history.proto\x1a\x17spliced/v1/offers.proto\x1a\x1aspliced/v1/receiving.proto\x1a\x19spliced/v1/recovery.proto\x1a\x18spliced/v1/signing.proto\x1a\x17spliced/v1/tokens.proto\x1a\x16spliced/v1/types.proto\x1a\x19spliced/v1/webhooks.proto\"\x10\n" +
+	"\x0eGetInfoRequest\"\xbf\x02\n" +
 	"\x0fGetInfoResponse\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\tR\x06nodeId\x12\x18\n" +
 	"\anetwork\x18\x02 \x01(\tR\anetwork\x12!\n" +
@@ -5216,15 +5516,18 @@ const file_spliced_v1_service_proto_rawDesc = "" +
 	"\x06shards\x18\x06 \x01(\x05R\x06shards\x12\x1c\n" +
 	"\taddresses\x18\a \x03(\tR\taddresses\x12*\n" +
 	"\x06policy\x18\b \x01(\v2\x12.spliced.v1.PolicyR\x06policy\x12\x14\n" +
-	"\x05blind\x18\t \x01(\tR\x05blind\"\x13\n" +
-	"\x11GetBalanceRequest\"\xb5\x01\n" +
+	"\x05blind\x18\t \x01(\tR\x05blind\x12\x18\n" +
+	"\ahistory\x18\x14 \x01(\tR\ahistory\"\x13\n" +
+	"\x11GetBalanceRequest\"\xd4\x01\n" +
 	"\x12GetBalanceResponse\x126\n" +
 	"\bchannels\x18\x01 \x01(\v2\x1a.spliced.v1.ChannelBalanceR\bchannels\x121\n" +
 	"\x06wallet\x18\x02 \x01(\v2\x19.spliced.v1.WalletBalanceR\x06wallet\x12\x1e\n" +
 	"\n" +
 	"incomplete\x18\x03 \x03(\tR\n" +
 	"incomplete\x12\x14\n" +
-	"\x05stale\x18\x04 \x01(\tR\x05stale\"_\n" +
+	"\x05stale\x18\x04 \x01(\tR\x05stale\x12\x1d\n" +
+	"\n" +
+	"total_msat\x18\x1e \x01(\x03R\ttotalMsat\"_\n" +
 	"\x12ConnectPeerRequest\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\tR\x06nodeId\x12\x1c\n" +
 	"\taddresses\x18\x02 \x03(\tR\taddresses\x12\x12\n" +
@@ -5244,9 +5547,10 @@ const file_spliced_v1_service_proto_rawDesc = "" +
 	"page_token\x18\x02 \x01(\tR\tpageToken\"c\n" +
 	"\x11ListPeersResponse\x12&\n" +
 	"\x05peers\x18\x01 \x03(\v2\x10.spliced.v1.PeerR\x05peers\x12&\n" +
-	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\",\n" +
+	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\"F\n" +
 	"\x11NewAddressRequest\x12\x17\n" +
-	"\aswap_in\x18\x01 \x01(\bR\x06swapIn\".\n" +
+	"\aswap_in\x18\x01 \x01(\bR\x06swapIn\x12\x18\n" +
+	"\acurrent\x18\x1e \x01(\bR\acurrent\".\n" +
 	"\x12NewAddressResponse\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\"\x12\n" +
 	"\x10GetWalletRequest\"\xc4\x01\n" +
@@ -5254,7 +5558,7 @@ const file_spliced_v1_service_proto_rawDesc = "" +
 	"\fblock_height\x18\x01 \x01(\x05R\vblockHeight\x123\n" +
 	"\abalance\x18\x02 \x01(\v2\x19.spliced.v1.WalletBalanceR\abalance\x12&\n" +
 	"\x05coins\x18\x03 \x03(\v2\x10.spliced.v1.CoinR\x05coins\x12/\n" +
-	"\bincoming\x18\x04 \x03(\v2\x13.spliced.v1.DepositR\bincoming\"\x82\x02\n" +
+	"\bincoming\x18\x04 \x03(\v2\x13.spliced.v1.DepositR\bincoming\"\xdb\x02\n" +
 	"\x0fWithdrawRequest\x12'\n" +
 	"\x0fidempotency_key\x18\x01 \x01(\tR\x0eidempotencyKey\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x1d\n" +
@@ -5263,13 +5567,18 @@ const file_spliced_v1_service_proto_rawDesc = "" +
 	"\x16fee_rate_sat_per_vbyte\x18\x04 \x01(\x01R\x12feeRateSatPerVbyte\x12\x10\n" +
 	"\x03all\x18\x05 \x01(\bR\x03all\x12#\n" +
 	"\rattempt_token\x18\x06 \x01(\tR\fattemptToken\x12\"\n" +
-	"\rfee_limit_sat\x18\x0f \x01(\x03R\vfeeLimitSat\"x\n" +
+	"\rfee_limit_sat\x18\x0f \x01(\x03R\vfeeLimitSat\x12\x1b\n" +
+	"\tkey_owner\x18\x14 \x01(\tR\bkeyOwner\x12\x18\n" +
+	"\ahistory\x18\x15 \x01(\tR\ahistory\x12 \n" +
+	"\vdescription\x18\x1e \x01(\tR\vdescription\"\x9a\x01\n" +
 	"\x10WithdrawResponse\x12\x12\n" +
 	"\x04txid\x18\x01 \x01(\tR\x04txid\x12\x17\n" +
 	"\afee_sat\x18\x02 \x01(\x03R\x06feeSat\x12\x1d\n" +
 	"\n" +
 	"amount_sat\x18\x03 \x01(\x03R\tamountSat\x12\x18\n" +
-	"\awarning\x18\x04 \x01(\tR\awarning\"U\n" +
+	"\awarning\x18\x04 \x01(\tR\awarning\x12 \n" +
+	"\fleft_out_sat\x18\x05 \x01(\x03R\n" +
+	"leftOutSat\"U\n" +
 	"\x17ListTransactionsRequest\x12\x1b\n" +
 	"\tpage_size\x18\x01 \x01(\x05R\bpageSize\x12\x1d\n" +
 	"\n" +
@@ -5282,14 +5591,16 @@ const file_spliced_v1_service_proto_rawDesc = "" +
 	"\x16fee_rate_sat_per_vbyte\x18\x02 \x01(\x01R\x12feeRateSatPerVbyte\"F\n" +
 	"\x17BumpTransactionResponse\x12\x12\n" +
 	"\x04txid\x18\x01 \x01(\tR\x04txid\x12\x17\n" +
-	"\afee_sat\x18\x02 \x01(\x03R\x06feeSat\"\x81\x02\n" +
+	"\afee_sat\x18\x02 \x01(\x03R\x06feeSat\"\xb8\x02\n" +
 	"\x13OpenChannelsRequest\x12'\n" +
 	"\x0fidempotency_key\x18\x01 \x01(\tR\x0eidempotencyKey\x122\n" +
 	"\bchannels\x18\x02 \x03(\v2\x16.spliced.v1.NewChannelR\bchannels\x122\n" +
 	"\x16fee_rate_sat_per_vbyte\x18\x03 \x01(\x01R\x12feeRateSatPerVbyte\x12#\n" +
 	"\rattempt_token\x18\x04 \x01(\tR\fattemptToken\x12\"\n" +
 	"\rfee_limit_sat\x18\x0f \x01(\x03R\vfeeLimitSat\x12\x10\n" +
-	"\x03all\x18\x06 \x01(\bR\x03all\"e\n" +
+	"\x03all\x18\x06 \x01(\bR\x03all\x12\x1b\n" +
+	"\tkey_owner\x18\x14 \x01(\tR\bkeyOwner\x12\x18\n" +
+	"\ahistory\x18\x15 \x01(\tR\ahistory\"e\n" +
 	"\n" +
 	"NewChannel\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\tR\x06nodeId\x12!\n" +
@@ -5328,28 +5639,31 @@ const file_spliced_v1_service_proto_rawDesc = "" +
 	"\b_fee_ppmB\x16\n" +
 	"\x14_expiry_delta_blocks\"I\n" +
 	"\x18SetChannelPolicyResponse\x12-\n" +
-	"\achannel\x18\x01 \x01(\v2\x13.spliced.v1.ChannelR\achannel\"f\n" +
+	"\achannel\x18\x01 \x01(\v2\x13.spliced.v1.ChannelR\achannel\"\x80\x01\n" +
 	"\x13CloseChannelRequest\x12\x18\n" +
 	"\achannel\x18\x01 \x01(\tR\achannel\x12\x14\n" +
 	"\x05force\x18\x02 \x01(\bR\x05force\x12\x1f\n" +
 	"\vaccept_risk\x18\x03 \x01(\bR\n" +
-	"acceptRisk\"E\n" +
+	"acceptRisk\x12\x18\n" +
+	"\aaddress\x18\x1e \x01(\tR\aaddress\"E\n" +
 	"\x14CloseChannelResponse\x12-\n" +
 	"\achannel\x18\x01 \x01(\v2\x13.spliced.v1.ChannelR\achannel\"e\n" +
 	"\x13QuoteChannelRequest\x12\x1f\n" +
 	"\vamount_msat\x18\x01 \x01(\x03R\n" +
 	"amountMsat\x12\x17\n" +
 	"\anode_id\x18\x02 \x01(\tR\x06nodeId\x12\x14\n" +
-	"\x05token\x18\x03 \x01(\tR\x05token\"Y\n" +
+	"\x05token\x18\x03 \x01(\tR\x05token\"z\n" +
 	"\x14QuoteChannelResponse\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\tR\x06nodeId\x12(\n" +
-	"\x10opening_fee_msat\x18\x02 \x01(\x03R\x0eopeningFeeMsat\"\x9d\x01\n" +
+	"\x10opening_fee_msat\x18\x02 \x01(\x03R\x0eopeningFeeMsat\x12\x1f\n" +
+	"\vreserve_sat\x18\x03 \x01(\x03R\n" +
+	"reserveSat\"\x9d\x01\n" +
 	"\n" +
 	"BuyChannel\x123\n" +
 	"\x16opening_fee_limit_msat\x18\x01 \x01(\x03R\x13openingFeeLimitMsat\x12+\n" +
 	"\x11trust_unconfirmed\x18\x02 \x01(\bR\x10trustUnconfirmed\x12\x17\n" +
 	"\anode_id\x18\x03 \x01(\tR\x06nodeId\x12\x14\n" +
-	"\x05token\x18\x04 \x01(\tR\x05token\"\xf6\x02\n" +
+	"\x05token\x18\x04 \x01(\tR\x05token\"\xad\x03\n" +
 	"\x14CreateInvoiceRequest\x12\x1f\n" +
 	"\vamount_msat\x18\x01 \x01(\x03R\n" +
 	"amountMsat\x12 \n" +
@@ -5362,7 +5676,9 @@ const file_spliced_v1_service_proto_rawDesc = "" +
 	"\vexternal_id\x18\a \x01(\tR\n" +
 	"externalId\x12#\n" +
 	"\rattempt_token\x18\b \x01(\tR\fattemptToken\x12)\n" +
-	"\x10description_hash\x18\t \x01(\tR\x0fdescriptionHash\"`\n" +
+	"\x10description_hash\x18\t \x01(\tR\x0fdescriptionHash\x12\x1b\n" +
+	"\tkey_owner\x18\x14 \x01(\tR\bkeyOwner\x12\x18\n" +
+	"\ahistory\x18\x15 \x01(\tR\ahistory\"`\n" +
 	"\x15CreateInvoiceResponse\x12-\n" +
 	"\ainvoice\x18\x01 \x01(\v2\x13.spliced.v1.InvoiceR\ainvoice\x12\x18\n" +
 	"\awarning\x18\x02 \x01(\tR\awarning\"2\n" +
@@ -5373,10 +5689,13 @@ const file_spliced_v1_service_proto_rawDesc = "" +
 	"\x14CancelInvoiceRequest\x12!\n" +
 	"\fpayment_hash\x18\x01 \x01(\tR\vpaymentHash\"F\n" +
 	"\x15CancelInvoiceResponse\x12-\n" +
-	"\ainvoice\x18\x01 \x01(\v2\x13.spliced.v1.InvoiceR\ainvoice\"_\n" +
+	"\ainvoice\x18\x01 \x01(\v2\x13.spliced.v1.InvoiceR\ainvoice\"\x9d\x01\n" +
 	"\x11GetInvoiceRequest\x12!\n" +
 	"\fpayment_hash\x18\x01 \x01(\tR\vpaymentHash\x12'\n" +
-	"\x0fidempotency_key\x18\x02 \x01(\tR\x0eidempotencyKey\"0\n" +
+	"\x0fidempotency_key\x18\x02 \x01(\tR\x0eidempotencyKey\x12\x1f\n" +
+	"\vcheck_final\x18\x03 \x01(\bR\n" +
+	"checkFinal\x12\x1b\n" +
+	"\tkey_owner\x18\x14 \x01(\tR\bkeyOwner\"0\n" +
 	"\x14DecodeInvoiceRequest\x12\x18\n" +
 	"\ainvoice\x18\x01 \x01(\tR\ainvoice\"\xc4\x03\n" +
 	"\x15DecodeInvoiceResponse\x12\x17\n" +
@@ -5396,13 +5715,14 @@ const file_spliced_v1_service_proto_rawDesc = "" +
 	" \x03(\v2\x15.spliced.v1.RouteHintR\n" +
 	"routeHints\"1\n" +
 	"\tRouteHint\x12$\n" +
-	"\x04hops\x18\x01 \x03(\v2\x10.spliced.v1.HintR\x04hops\"\x87\x01\n" +
+	"\x04hops\x18\x01 \x03(\v2\x10.spliced.v1.HintR\x04hops\"\x99\x01\n" +
 	"\x13QuotePaymentRequest\x12\x18\n" +
 	"\ainvoice\x18\x01 \x01(\tR\ainvoice\x12\x1f\n" +
 	"\vamount_msat\x18\x02 \x01(\x03R\n" +
 	"amountMsat\x12\x18\n" +
 	"\achannel\x18\x03 \x01(\tR\achannel\x12\x1b\n" +
-	"\ttrust_hub\x18\x04 \x01(\bR\btrustHub\"\x88\x01\n" +
+	"\ttrust_hub\x18\x04 \x01(\bR\btrustHub\x12\x10\n" +
+	"\x03all\x18\x1e \x01(\bR\x03all\"\x88\x01\n" +
 	"\x14QuotePaymentResponse\x12\x1f\n" +
 	"\vamount_msat\x18\x01 \x01(\x03R\n" +
 	"amountMsat\x12\x19\n" +
@@ -5416,9 +5736,10 @@ const file_spliced_v1_service_proto_rawDesc = "" +
 	"\x14PruneHistoryResponse\x12\x1a\n" +
 	"\bpayments\x18\x01 \x01(\x03R\bpayments\x12\x1a\n" +
 	"\binvoices\x18\x02 \x01(\x03R\binvoices\x12\x16\n" +
-	"\x06events\x18\x03 \x01(\x03R\x06events\"C\n" +
+	"\x06events\x18\x03 \x01(\x03R\x06events\"Y\n" +
 	"\x12GetInvoiceResponse\x12-\n" +
-	"\ainvoice\x18\x01 \x01(\v2\x13.spliced.v1.InvoiceR\ainvoice\"\x91\x02\n" +
+	"\ainvoice\x18\x01 \x01(\v2\x13.spliced.v1.InvoiceR\ainvoice\x12\x14\n" +
+	"\x05final\x18\x02 \x01(\bR\x05final\"\xc8\x02\n" +
 	"\x11PayInvoiceRequest\x12'\n" +
 	"\x0fidempotency_key\x18\x01 \x01(\tR\x0eidempotencyKey\x12\x18\n" +
 	"\ainvoice\x18\x02 \x01(\tR\ainvoice\x12\x1f\n" +
@@ -5427,10 +5748,12 @@ const file_spliced_v1_service_proto_rawDesc = "" +
 	"\x0efee_limit_msat\x18\x04 \x01(\x03H\x00R\ffeeLimitMsat\x88\x01\x01\x12\x18\n" +
 	"\achannel\x18\x05 \x01(\tR\achannel\x12#\n" +
 	"\rattempt_token\x18\x06 \x01(\tR\fattemptToken\x12\x1b\n" +
-	"\ttrust_hub\x18\a \x01(\bR\btrustHubB\x11\n" +
+	"\ttrust_hub\x18\a \x01(\bR\btrustHub\x12\x1b\n" +
+	"\tkey_owner\x18\x14 \x01(\tR\bkeyOwner\x12\x18\n" +
+	"\ahistory\x18\x15 \x01(\tR\ahistoryB\x11\n" +
 	"\x0f_fee_limit_msat\"C\n" +
 	"\x12PayInvoiceResponse\x12-\n" +
-	"\apayment\x18\x01 \x01(\v2\x13.spliced.v1.PaymentR\apayment\"\x98\x02\n" +
+	"\apayment\x18\x01 \x01(\v2\x13.spliced.v1.PaymentR\apayment\"\xcf\x02\n" +
 	"\x0eKeysendRequest\x12'\n" +
 	"\x0fidempotency_key\x18\x01 \x01(\tR\x0eidempotencyKey\x12\x17\n" +
 	"\anode_id\x18\x02 \x01(\tR\x06nodeId\x12\x1f\n" +
@@ -5439,15 +5762,19 @@ const file_spliced_v1_service_proto_rawDesc = "" +
 	"\x05hints\x18\x04 \x03(\v2\x10.spliced.v1.HintR\x05hints\x12)\n" +
 	"\x0efee_limit_msat\x18\x05 \x01(\x03H\x00R\ffeeLimitMsat\x88\x01\x01\x12\x18\n" +
 	"\achannel\x18\x06 \x01(\tR\achannel\x12#\n" +
-	"\rattempt_token\x18\a \x01(\tR\fattemptTokenB\x11\n" +
+	"\rattempt_token\x18\a \x01(\tR\fattemptToken\x12\x1b\n" +
+	"\tkey_owner\x18\x14 \x01(\tR\bkeyOwner\x12\x18\n" +
+	"\ahistory\x18\x15 \x01(\tR\ahistoryB\x11\n" +
 	"\x0f_fee_limit_msat\"@\n" +
 	"\x0fKeysendResponse\x12-\n" +
-	"\apayment\x18\x01 \x01(\v2\x13.spliced.v1.PaymentR\apayment\"_\n" +
+	"\apayment\x18\x01 \x01(\v2\x13.spliced.v1.PaymentR\apayment\"\x96\x01\n" +
 	"\x11GetPaymentRequest\x12!\n" +
 	"\fpayment_hash\x18\x01 \x01(\tR\vpaymentHash\x12'\n" +
-	"\x0fidempotency_key\x18\x02 \x01(\tR\x0eidempotencyKey\"C\n" +
+	"\x0fidempotency_key\x18\x02 \x01(\tR\x0eidempotencyKey\x12\x1b\n" +
+	"\tkey_owner\x18\x14 \x01(\tR\bkeyOwner\x12\x18\n" +
+	"\ahistory\x18\x15 \x01(\tR\ahistory\"C\n" +
 	"\x12GetPaymentResponse\x12-\n" +
-	"\apayment\x18\x01 \x01(\v2\x13.spliced.v1.PaymentR\apayment\"\xae\x02\n" +
+	"\apayment\x18\x01 \x01(\v2\x13.spliced.v1.PaymentR\apayment\"\xe5\x02\n" +
 	"\x0fSpliceInRequest\x12'\n" +
 	"\x0fidempotency_key\x18\x01 \x01(\tR\x0eidempotencyKey\x12\x18\n" +
 	"\achannel\x18\x02 \x01(\tR\achannel\x12\x1d\n" +
@@ -5457,9 +5784,11 @@ const file_spliced_v1_service_proto_rawDesc = "" +
 	"\x16fee_rate_sat_per_vbyte\x18\x05 \x01(\x01R\x12feeRateSatPerVbyte\x12*\n" +
 	"\x04mode\x18\x06 \x01(\x0e2\x16.spliced.v1.SpliceModeR\x04mode\x12#\n" +
 	"\rattempt_token\x18\a \x01(\tR\fattemptToken\x12\x10\n" +
-	"\x03all\x18\b \x01(\bR\x03all\">\n" +
+	"\x03all\x18\b \x01(\bR\x03all\x12\x1b\n" +
+	"\tkey_owner\x18\x14 \x01(\tR\bkeyOwner\x12\x18\n" +
+	"\ahistory\x18\x15 \x01(\tR\ahistory\">\n" +
 	"\x10SpliceInResponse\x12*\n" +
-	"\x06splice\x18\x01 \x01(\v2\x12.spliced.v1.SpliceR\x06splice\"\xc9\x02\n" +
+	"\x06splice\x18\x01 \x01(\v2\x12.spliced.v1.SpliceR\x06splice\"\xa2\x03\n" +
 	"\x10SpliceOutRequest\x12'\n" +
 	"\x0fidempotency_key\x18\x01 \x01(\tR\x0eidempotencyKey\x12\x18\n" +
 	"\achannel\x18\x02 \x01(\tR\achannel\x12\x1d\n" +
@@ -5470,13 +5799,17 @@ const file_spliced_v1_service_proto_rawDesc = "" +
 	"\x04mode\x18\x06 \x01(\x0e2\x16.spliced.v1.SpliceModeR\x04mode\x12\x18\n" +
 	"\aaddress\x18\a \x01(\tR\aaddress\x12\x10\n" +
 	"\x03all\x18\b \x01(\bR\x03all\x12#\n" +
-	"\rattempt_token\x18\t \x01(\tR\fattemptToken\"?\n" +
+	"\rattempt_token\x18\t \x01(\tR\fattemptToken\x12\x1b\n" +
+	"\tkey_owner\x18\x14 \x01(\tR\bkeyOwner\x12\x18\n" +
+	"\ahistory\x18\x15 \x01(\tR\ahistory\x12 \n" +
+	"\vdescription\x18\x1e \x01(\tR\vdescription\"?\n" +
 	"\x11SpliceOutResponse\x12*\n" +
-	"\x06splice\x18\x01 \x01(\v2\x12.spliced.v1.SpliceR\x06splice\"N\n" +
+	"\x06splice\x18\x01 \x01(\v2\x12.spliced.v1.SpliceR\x06splice\"k\n" +
 	"\x13CancelSpliceRequest\x12\x18\n" +
 	"\achannel\x18\x01 \x01(\tR\achannel\x12\x1d\n" +
 	"\n" +
-	"splice_key\x18\x02 \x01(\tR\tspliceKey\"B\n" +
+	"splice_key\x18\x02 \x01(\tR\tspliceKey\x12\x1b\n" +
+	"\tkey_owner\x18\x14 \x01(\tR\bkeyOwner\"B\n" +
 	"\x14CancelSpliceResponse\x12*\n" +
 	"\x06splice\x18\x01 \x01(\v2\x12.spliced.v1.SpliceR\x06splice\"\x85\x01\n" +
 	"\x11BumpSpliceRequest\x12\x18\n" +
@@ -5492,12 +5825,14 @@ const file_spliced_v1_service_proto_rawDesc = "" +
 	"page_token\x18\x03 \x01(\tR\tpageToken\"k\n" +
 	"\x13ListSplicesResponse\x12,\n" +
 	"\asplices\x18\x01 \x03(\v2\x12.spliced.v1.SpliceR\asplices\x12&\n" +
-	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\"\xbe\x01\n" +
+	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\"\xf5\x01\n" +
 	"\x14RunSettlementRequest\x12'\n" +
 	"\x0fidempotency_key\x18\x01 \x01(\tR\x0eidempotencyKey\x122\n" +
 	"\x16fee_rate_sat_per_vbyte\x18\x02 \x01(\x01R\x12feeRateSatPerVbyte\x12$\n" +
 	"\x0efee_budget_sat\x18\x03 \x01(\x03R\ffeeBudgetSat\x12#\n" +
-	"\rattempt_token\x18\x04 \x01(\tR\fattemptToken\"k\n" +
+	"\rattempt_token\x18\x04 \x01(\tR\fattemptToken\x12\x1b\n" +
+	"\tkey_owner\x18\x14 \x01(\tR\bkeyOwner\x12\x18\n" +
+	"\ahistory\x18\x15 \x01(\tR\ahistory\"k\n" +
 	"\x15RunSettlementResponse\x128\n" +
 	"\vsettlements\x18\x01 \x03(\v2\x16.spliced.v1.SettlementR\vsettlements\x12\x18\n" +
 	"\awaiting\x18\x02 \x01(\x05R\awaiting\"\xac\x01\n" +
@@ -5554,7 +5889,7 @@ const file_spliced_v1_service_proto_rawDesc = "" +
 	"\x06status\x18\x05 \x01(\x0e2\x19.spliced.v1.PaymentStatusR\x06status\"o\n" +
 	"\x14ListPaymentsResponse\x12/\n" +
 	"\bpayments\x18\x01 \x03(\v2\x13.spliced.v1.PaymentR\bpayments\x12&\n" +
-	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\"\xfc\x01\n" +
+	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\"\xb3\x02\n" +
 	"\x11BuyInboundRequest\x12'\n" +
 	"\x0fidempotency_key\x18\x01 \x01(\tR\x0eidempotencyKey\x12\x18\n" +
 	"\achannel\x18\x02 \x01(\tR\achannel\x12\x1d\n" +
@@ -5563,7 +5898,9 @@ const file_spliced_v1_service_proto_rawDesc = "" +
 	"\x0fprice_limit_sat\x18\x04 \x01(\x03R\rpriceLimitSat\x12\"\n" +
 	"\rfee_limit_sat\x18\x05 \x01(\x03R\vfeeLimitSat\x12\x14\n" +
 	"\x05token\x18\x06 \x01(\tR\x05token\x12#\n" +
-	"\rattempt_token\x18\a \x01(\tR\fattemptToken\"@\n" +
+	"\rattempt_token\x18\a \x01(\tR\fattemptToken\x12\x1b\n" +
+	"\tkey_owner\x18\x14 \x01(\tR\bkeyOwner\x12\x18\n" +
+	"\ahistory\x18\x15 \x01(\tR\ahistory\"@\n" +
 	"\x12BuyInboundResponse\x12*\n" +
 	"\x06splice\x18\x01 \x01(\v2\x12.spliced.v1.SpliceR\x06splice\"\x9a\x01\n" +
 	"\x12QuoteSpliceRequest\x12:\n" +
@@ -5582,7 +5919,7 @@ const file_spliced_v1_service_proto_rawDesc = "" +
 	"from_start\x18\x02 \x01(\bR\tfromStart\"\\\n" +
 	"\x17SubscribeEventsResponse\x12)\n" +
 	"\x06events\x18\x01 \x03(\v2\x11.spliced.v1.EventR\x06events\x12\x16\n" +
-	"\x06cursor\x18\x02 \x01(\tR\x06cursor2\xae0\n" +
+	"\x06cursor\x18\x02 \x01(\tR\x06cursor2\xf18\n" +
 	"\vNodeService\x12B\n" +
 	"\aGetInfo\x12\x1a.spliced.v1.GetInfoRequest\x1a\x1b.spliced.v1.GetInfoResponse\x12K\n" +
 	"\n" +
@@ -5604,6 +5941,7 @@ const file_spliced_v1_service_proto_rawDesc = "" +
 	"\vGetRecovery\x12\x1e.spliced.v1.GetRecoveryRequest\x1a\x1f.spliced.v1.GetRecoveryResponse\x12B\n" +
 	"\aRecover\x12\x1a.spliced.v1.RecoverRequest\x1a\x1b.spliced.v1.RecoverResponse\x12N\n" +
 	"\vCreateToken\x12\x1e.spliced.v1.CreateTokenRequest\x1a\x1f.spliced.v1.CreateTokenResponse\x12N\n" +
+	"\vRotateToken\x12\x1e.spliced.v1.RotateTokenRequest\x1a\x1f.spliced.v1.RotateTokenResponse\x12N\n" +
 	"\vRevokeToken\x12\x1e.spliced.v1.RevokeTokenRequest\x1a\x1f.spliced.v1.RevokeTokenResponse\x12K\n" +
 	"\n" +
 	"ListTokens\x12\x1d.spliced.v1.ListTokensRequest\x1a\x1e.spliced.v1.ListTokensResponse\x12Q\n" +
@@ -5615,9 +5953,12 @@ const file_spliced_v1_service_proto_rawDesc = "" +
 	"\vSignMessage\x12\x1e.spliced.v1.SignMessageRequest\x1a\x1f.spliced.v1.SignMessageResponse\x12T\n" +
 	"\rVerifyMessage\x12 .spliced.v1.VerifyMessageRequest\x1a!.spliced.v1.VerifyMessageResponse\x12K\n" +
 	"\n" +
-	"GetBalance\x12\x1d.spliced.v1.GetBalanceRequest\x1a\x1e.spliced.v1.GetBalanceResponse\x12\\\n" +
+	"GetBalance\x12\x1d.spliced.v1.GetBalanceRequest\x1a\x1e.spliced.v1.GetBalanceResponse\x12N\n" +
+	"\vListHistory\x12\x1e.spliced.v1.ListHistoryRequest\x1a\x1f.spliced.v1.ListHistoryResponse\x12\\\n" +
 	"\x0fSubscribeEvents\x12\".spliced.v1.SubscribeEventsRequest\x1a#.spliced.v1.SubscribeEventsResponse0\x01\x12P\n" +
-	"\vExportBooks\x12\x1e.spliced.v1.ExportBooksRequest\x1a\x1f.spliced.v1.ExportBooksResponse0\x01\x12N\n" +
+	"\vExportBooks\x12\x1e.spliced.v1.ExportBooksRequest\x1a\x1f.spliced.v1.ExportBooksResponse0\x01\x12H\n" +
+	"\tGetReport\x12\x1c.spliced.v1.GetReportRequest\x1a\x1d.spliced.v1.GetReportResponse\x12Q\n" +
+	"\fReloadPrices\x12\x1f.spliced.v1.ReloadPricesRequest\x1a .spliced.v1.ReloadPricesResponse\x12N\n" +
 	"\vConnectPeer\x12\x1e.spliced.v1.ConnectPeerRequest\x1a\x1f.spliced.v1.ConnectPeerResponse\x12W\n" +
 	"\x0eDisconnectPeer\x12!.spliced.v1.DisconnectPeerRequest\x1a\".spliced.v1.DisconnectPeerResponse\x12T\n" +
 	"\rSetForeground\x12 .spliced.v1.SetForegroundRequest\x1a!.spliced.v1.SetForegroundResponse\x12H\n" +
@@ -5634,7 +5975,14 @@ const file_spliced_v1_service_proto_rawDesc = "" +
 	"GetChannel\x12\x1d.spliced.v1.GetChannelRequest\x1a\x1e.spliced.v1.GetChannelResponse\x12Q\n" +
 	"\fCloseChannel\x12\x1f.spliced.v1.CloseChannelRequest\x1a .spliced.v1.CloseChannelResponse\x12]\n" +
 	"\x10SetChannelPolicy\x12#.spliced.v1.SetChannelPolicyRequest\x1a$.spliced.v1.SetChannelPolicyResponse\x12Q\n" +
-	"\fQuoteChannel\x12\x1f.spliced.v1.QuoteChannelRequest\x1a .spliced.v1.QuoteChannelResponse\x12T\n" +
+	"\fQuoteChannel\x12\x1f.spliced.v1.QuoteChannelRequest\x1a .spliced.v1.QuoteChannelResponse\x12N\n" +
+	"\vCreateOffer\x12\x1e.spliced.v1.CreateOfferRequest\x1a\x1f.spliced.v1.CreateOfferResponse\x12K\n" +
+	"\n" +
+	"ListOffers\x12\x1d.spliced.v1.ListOffersRequest\x1a\x1e.spliced.v1.ListOffersResponse\x12T\n" +
+	"\rWithdrawOffer\x12 .spliced.v1.WithdrawOfferRequest\x1a!.spliced.v1.WithdrawOfferResponse\x12Q\n" +
+	"\fSetReceiving\x12\x1f.spliced.v1.SetReceivingRequest\x1a .spliced.v1.SetReceivingResponse\x12Q\n" +
+	"\fGetReceiving\x12\x1f.spliced.v1.GetReceivingRequest\x1a .spliced.v1.GetReceivingResponse\x12W\n" +
+	"\x0eRequestInvoice\x12!.spliced.v1.RequestInvoiceRequest\x1a\".spliced.v1.RequestInvoiceResponse\x12T\n" +
 	"\rCreateInvoice\x12 .spliced.v1.CreateInvoiceRequest\x1a!.spliced.v1.CreateInvoiceResponse\x12T\n" +
 	"\rSettleInvoice\x12 .spliced.v1.SettleInvoiceRequest\x1a!.spliced.v1.SettleInvoiceResponse\x12T\n" +
 	"\rCancelInvoice\x12 .spliced.v1.CancelInvoiceRequest\x1a!.spliced.v1.CancelInvoiceResponse\x12K\n" +
@@ -5647,7 +5995,10 @@ const file_spliced_v1_service_proto_rawDesc = "" +
 	"PayInvoice\x12\x1d.spliced.v1.PayInvoiceRequest\x1a\x1e.spliced.v1.PayInvoiceResponse\x12`\n" +
 	"\x11DecodeDestination\x12$.spliced.v1.DecodeDestinationRequest\x1a%.spliced.v1.DecodeDestinationResponse\x12r\n" +
 	"\x17ResolveLightningAddress\x12*.spliced.v1.ResolveLightningAddressRequest\x1a+.spliced.v1.ResolveLightningAddressResponse\x12f\n" +
-	"\x13PayLightningAddress\x12&.spliced.v1.PayLightningAddressRequest\x1a'.spliced.v1.PayLightningAddressResponse\x12B\n" +
+	"\x13PayLightningAddress\x12&.spliced.v1.PayLightningAddressRequest\x1a'.spliced.v1.PayLightningAddressResponse\x12E\n" +
+	"\bPayOffer\x12\x1b.spliced.v1.PayOfferRequest\x1a\x1c.spliced.v1.PayOfferResponse\x12f\n" +
+	"\x13ResolveWithdrawCode\x12&.spliced.v1.ResolveWithdrawCodeRequest\x1a'.spliced.v1.ResolveWithdrawCodeResponse\x12c\n" +
+	"\x12RedeemWithdrawCode\x12%.spliced.v1.RedeemWithdrawCodeRequest\x1a&.spliced.v1.RedeemWithdrawCodeResponse\x12B\n" +
 	"\aKeysend\x12\x1a.spliced.v1.KeysendRequest\x1a\x1b.spliced.v1.KeysendResponse\x12K\n" +
 	"\n" +
 	"GetPayment\x12\x1d.spliced.v1.GetPaymentRequest\x1a\x1e.spliced.v1.GetPaymentResponse\x12Q\n" +
@@ -5808,57 +6159,83 @@ var file_spliced_v1_service_proto_goTypes = []any{
 	(*GetRecoveryRequest)(nil),              // 118: spliced.v1.GetRecoveryRequest
 	(*RecoverRequest)(nil),                  // 119: spliced.v1.RecoverRequest
 	(*CreateTokenRequest)(nil),              // 120: spliced.v1.CreateTokenRequest
-	(*RevokeTokenRequest)(nil),              // 121: spliced.v1.RevokeTokenRequest
-	(*ListTokensRequest)(nil),               // 122: spliced.v1.ListTokensRequest
-	(*ListAuditLogRequest)(nil),             // 123: spliced.v1.ListAuditLogRequest
-	(*PruneAuditLogRequest)(nil),            // 124: spliced.v1.PruneAuditLogRequest
-	(*CreateWebhookRequest)(nil),            // 125: spliced.v1.CreateWebhookRequest
-	(*DeleteWebhookRequest)(nil),            // 126: spliced.v1.DeleteWebhookRequest
-	(*GetWebhooksRequest)(nil),              // 127: spliced.v1.GetWebhooksRequest
-	(*SignMessageRequest)(nil),              // 128: spliced.v1.SignMessageRequest
-	(*VerifyMessageRequest)(nil),            // 129: spliced.v1.VerifyMessageRequest
-	(*ExportBooksRequest)(nil),              // 130: spliced.v1.ExportBooksRequest
-	(*DecodeDestinationRequest)(nil),        // 131: spliced.v1.DecodeDestinationRequest
-	(*ResolveLightningAddressRequest)(nil),  // 132: spliced.v1.ResolveLightningAddressRequest
-	(*PayLightningAddressRequest)(nil),      // 133: spliced.v1.PayLightningAddressRequest
-	(*ListForwardsRequest)(nil),             // 134: spliced.v1.ListForwardsRequest
-	(*GetGraphRequest)(nil),                 // 135: spliced.v1.GetGraphRequest
-	(*ListGraphChannelsRequest)(nil),        // 136: spliced.v1.ListGraphChannelsRequest
-	(*GetGraphNodeRequest)(nil),             // 137: spliced.v1.GetGraphNodeRequest
-	(*GetRouteRequest)(nil),                 // 138: spliced.v1.GetRouteRequest
-	(*GetClusterResponse)(nil),              // 139: spliced.v1.GetClusterResponse
-	(*AddMachineResponse)(nil),              // 140: spliced.v1.AddMachineResponse
-	(*DrainMachineResponse)(nil),            // 141: spliced.v1.DrainMachineResponse
-	(*FinalizeUpgradeResponse)(nil),         // 142: spliced.v1.FinalizeUpgradeResponse
-	(*SetReplicasResponse)(nil),             // 143: spliced.v1.SetReplicasResponse
-	(*SetZonesResponse)(nil),                // 144: spliced.v1.SetZonesResponse
-	(*SplitShardResponse)(nil),              // 145: spliced.v1.SplitShardResponse
-	(*MergeShardsResponse)(nil),             // 146: spliced.v1.MergeShardsResponse
-	(*ListMovesResponse)(nil),               // 147: spliced.v1.ListMovesResponse
-	(*CancelMoveResponse)(nil),              // 148: spliced.v1.CancelMoveResponse
-	(*OverrideRestartResponse)(nil),         // 149: spliced.v1.OverrideRestartResponse
-	(*BackupResponse)(nil),                  // 150: spliced.v1.BackupResponse
-	(*GetRecoveryResponse)(nil),             // 151: spliced.v1.GetRecoveryResponse
-	(*RecoverResponse)(nil),                 // 152: spliced.v1.RecoverResponse
-	(*CreateTokenResponse)(nil),             // 153: spliced.v1.CreateTokenResponse
-	(*RevokeTokenResponse)(nil),             // 154: spliced.v1.RevokeTokenResponse
-	(*ListTokensResponse)(nil),              // 155: spliced.v1.ListTokensResponse
-	(*ListAuditLogResponse)(nil),            // 156: spliced.v1.ListAuditLogResponse
-	(*PruneAuditLogResponse)(nil),           // 157: spliced.v1.PruneAuditLogResponse
-	(*CreateWebhookResponse)(nil),           // 158: spliced.v1.CreateWebhookResponse
-	(*DeleteWebhookResponse)(nil),           // 159: spliced.v1.DeleteWebhookResponse
-	(*GetWebhooksResponse)(nil),             // 160: spliced.v1.GetWebhooksResponse
-	(*SignMessageResponse)(nil),             // 161: spliced.v1.SignMessageResponse
-	(*VerifyMessageResponse)(nil),           // 162: spliced.v1.VerifyMessageResponse
-	(*ExportBooksResponse)(nil),             // 163: spliced.v1.ExportBooksResponse
-	(*DecodeDestinationResponse)(nil),       // 164: spliced.v1.DecodeDestinationResponse
-	(*ResolveLightningAddressResponse)(nil), // 165: spliced.v1.ResolveLightningAddressResponse
-	(*PayLightningAddressResponse)(nil),     // 166: spliced.v1.PayLightningAddressResponse
-	(*ListForwardsResponse)(nil),            // 167: spliced.v1.ListForwardsResponse
-	(*GetGraphResponse)(nil),                // 168: spliced.v1.GetGraphResponse
-	(*ListGraphChannelsResponse)(nil),       // 169: spliced.v1.ListGraphChannelsResponse
-	(*GetGraphNodeResponse)(nil),            // 170: spliced.v1.GetGraphNodeResponse
-	(*GetRouteResponse)(nil),                // 171: spliced.v1.GetRouteResponse
+	(*RotateTokenRequest)(nil),              // 121: spliced.v1.RotateTokenRequest
+	(*RevokeTokenRequest)(nil),              // 122: spliced.v1.RevokeTokenRequest
+	(*ListTokensRequest)(nil),               // 123: spliced.v1.ListTokensRequest
+	(*ListAuditLogRequest)(nil),             // 124: spliced.v1.ListAuditLogRequest
+	(*PruneAuditLogRequest)(nil),            // 125: spliced.v1.PruneAuditLogRequest
+	(*CreateWebhookRequest)(nil),            // 126: spliced.v1.CreateWebhookRequest
+	(*DeleteWebhookRequest)(nil),            // 127: spliced.v1.DeleteWebhookRequest
+	(*GetWebhooksRequest)(nil),              // 128: spliced.v1.GetWebhooksRequest
+	(*SignMessageRequest)(nil),              // 129: spliced.v1.SignMessageRequest
+	(*VerifyMessageRequest)(nil),            // 130: spliced.v1.VerifyMessageRequest
+	(*ListHistoryRequest)(nil),              // 131: spliced.v1.ListHistoryRequest
+	(*ExportBooksRequest)(nil),              // 132: spliced.v1.ExportBooksRequest
+	(*GetReportRequest)(nil),                // 133: spliced.v1.GetReportRequest
+	(*ReloadPricesRequest)(nil),             // 134: spliced.v1.ReloadPricesRequest
+	(*CreateOfferRequest)(nil),              // 135: spliced.v1.CreateOfferRequest
+	(*ListOffersRequest)(nil),               // 136: spliced.v1.ListOffersRequest
+	(*WithdrawOfferRequest)(nil),            // 137: spliced.v1.WithdrawOfferRequest
+	(*SetReceivingRequest)(nil),             // 138: spliced.v1.SetReceivingRequest
+	(*GetReceivingRequest)(nil),             // 139: spliced.v1.GetReceivingRequest
+	(*RequestInvoiceRequest)(nil),           // 140: spliced.v1.RequestInvoiceRequest
+	(*DecodeDestinationRequest)(nil),        // 141: spliced.v1.DecodeDestinationRequest
+	(*ResolveLightningAddressRequest)(nil),  // 142: spliced.v1.ResolveLightningAddressRequest
+	(*PayLightningAddressRequest)(nil),      // 143: spliced.v1.PayLightningAddressRequest
+	(*PayOfferRequest)(nil),                 // 144: spliced.v1.PayOfferRequest
+	(*ResolveWithdrawCodeRequest)(nil),      // 145: spliced.v1.ResolveWithdrawCodeRequest
+	(*RedeemWithdrawCodeRequest)(nil),       // 146: spliced.v1.RedeemWithdrawCodeRequest
+	(*ListForwardsRequest)(nil),             // 147: spliced.v1.ListForwardsRequest
+	(*GetGraphRequest)(nil),                 // 148: spliced.v1.GetGraphRequest
+	(*ListGraphChannelsRequest)(nil),        // 149: spliced.v1.ListGraphChannelsRequest
+	(*GetGraphNodeRequest)(nil),             // 150: spliced.v1.GetGraphNodeRequest
+	(*GetRouteRequest)(nil),                 // 151: spliced.v1.GetRouteRequest
+	(*GetClusterResponse)(nil),              // 152: spliced.v1.GetClusterResponse
+	(*AddMachineResponse)(nil),              // 153: spliced.v1.AddMachineResponse
+	(*DrainMachineResponse)(nil),            // 154: spliced.v1.DrainMachineResponse
+	(*FinalizeUpgradeResponse)(nil),         // 155: spliced.v1.FinalizeUpgradeResponse
+	(*SetReplicasResponse)(nil),             // 156: spliced.v1.SetReplicasResponse
+	(*SetZonesResponse)(nil),                // 157: spliced.v1.SetZonesResponse
+	(*SplitShardResponse)(nil),              // 158: spliced.v1.SplitShardResponse
+	(*MergeShardsResponse)(nil),             // 159: spliced.v1.MergeShardsResponse
+	(*ListMovesResponse)(nil),               // 160: spliced.v1.ListMovesResponse
+	(*CancelMoveResponse)(nil),              // 161: spliced.v1.CancelMoveResponse
+	(*OverrideRestartResponse)(nil),         // 162: spliced.v1.OverrideRestartResponse
+	(*BackupResponse)(nil),                  // 163: spliced.v1.BackupResponse
+	(*GetRecoveryResponse)(nil),             // 164: spliced.v1.GetRecoveryResponse
+	(*RecoverResponse)(nil),                 // 165: spliced.v1.RecoverResponse
+	(*CreateTokenResponse)(nil),             // 166: spliced.v1.CreateTokenResponse
+	(*RotateTokenResponse)(nil),             // 167: spliced.v1.RotateTokenResponse
+	(*RevokeTokenResponse)(nil),             // 168: spliced.v1.RevokeTokenResponse
+	(*ListTokensResponse)(nil),              // 169: spliced.v1.ListTokensResponse
+	(*ListAuditLogResponse)(nil),            // 170: spliced.v1.ListAuditLogResponse
+	(*PruneAuditLogResponse)(nil),           // 171: spliced.v1.PruneAuditLogResponse
+	(*CreateWebhookResponse)(nil),           // 172: spliced.v1.CreateWebhookResponse
+	(*DeleteWebhookResponse)(nil),           // 173: spliced.v1.DeleteWebhookResponse
+	(*GetWebhooksResponse)(nil),             // 174: spliced.v1.GetWebhooksResponse
+	(*SignMessageResponse)(nil),             // 175: spliced.v1.SignMessageResponse
+	(*VerifyMessageResponse)(nil),           // 176: spliced.v1.VerifyMessageResponse
+	(*ListHistoryResponse)(nil),             // 177: spliced.v1.ListHistoryResponse
+	(*ExportBooksResponse)(nil),             // 178: spliced.v1.ExportBooksResponse
+	(*GetReportResponse)(nil),               // 179: spliced.v1.GetReportResponse
+	(*ReloadPricesResponse)(nil),            // 180: spliced.v1.ReloadPricesResponse
+	(*CreateOfferResponse)(nil),             // 181: spliced.v1.CreateOfferResponse
+	(*ListOffersResponse)(nil),              // 182: spliced.v1.ListOffersResponse
+	(*WithdrawOfferResponse)(nil),           // 183: spliced.v1.WithdrawOfferResponse
+	(*SetReceivingResponse)(nil),            // 184: spliced.v1.SetReceivingResponse
+	(*GetReceivingResponse)(nil),            // 185: spliced.v1.GetReceivingResponse
+	(*RequestInvoiceResponse)(nil),          // 186: spliced.v1.RequestInvoiceResponse
+	(*DecodeDestinationResponse)(nil),       // 187: spliced.v1.DecodeDestinationResponse
+	(*ResolveLightningAddressResponse)(nil), // 188: spliced.v1.ResolveLightningAddressResponse
+	(*PayLightningAddressResponse)(nil),     // 189: spliced.v1.PayLightningAddressResponse
+	(*PayOfferResponse)(nil),                // 190: spliced.v1.PayOfferResponse
+	(*ResolveWithdrawCodeResponse)(nil),     // 191: spliced.v1.ResolveWithdrawCodeResponse
+	(*RedeemWithdrawCodeResponse)(nil),      // 192: spliced.v1.RedeemWithdrawCodeResponse
+	(*ListForwardsResponse)(nil),            // 193: spliced.v1.ListForwardsResponse
+	(*GetGraphResponse)(nil),                // 194: spliced.v1.GetGraphResponse
+	(*ListGraphChannelsResponse)(nil),       // 195: spliced.v1.ListGraphChannelsResponse
+	(*GetGraphNodeResponse)(nil),            // 196: spliced.v1.GetGraphNodeResponse
+	(*GetRouteResponse)(nil),                // 197: spliced.v1.GetRouteResponse
 }
 var file_spliced_v1_service_proto_depIdxs = []int32{
 	87,  // 0: spliced.v1.GetInfoResponse.policy:type_name -> spliced.v1.Policy
@@ -5930,142 +6307,168 @@ var file_spliced_v1_service_proto_depIdxs = []int32{
 	118, // 66: spliced.v1.NodeService.GetRecovery:input_type -> spliced.v1.GetRecoveryRequest
 	119, // 67: spliced.v1.NodeService.Recover:input_type -> spliced.v1.RecoverRequest
 	120, // 68: spliced.v1.NodeService.CreateToken:input_type -> spliced.v1.CreateTokenRequest
-	121, // 69: spliced.v1.NodeService.RevokeToken:input_type -> spliced.v1.RevokeTokenRequest
-	122, // 70: spliced.v1.NodeService.ListTokens:input_type -> spliced.v1.ListTokensRequest
-	123, // 71: spliced.v1.NodeService.ListAuditLog:input_type -> spliced.v1.ListAuditLogRequest
-	124, // 72: spliced.v1.NodeService.PruneAuditLog:input_type -> spliced.v1.PruneAuditLogRequest
-	125, // 73: spliced.v1.NodeService.CreateWebhook:input_type -> spliced.v1.CreateWebhookRequest
-	126, // 74: spliced.v1.NodeService.DeleteWebhook:input_type -> spliced.v1.DeleteWebhookRequest
-	127, // 75: spliced.v1.NodeService.GetWebhooks:input_type -> spliced.v1.GetWebhooksRequest
-	128, // 76: spliced.v1.NodeService.SignMessage:input_type -> spliced.v1.SignMessageRequest
-	129, // 77: spliced.v1.NodeService.VerifyMessage:input_type -> spliced.v1.VerifyMessageRequest
-	2,   // 78: spliced.v1.NodeService.GetBalance:input_type -> spliced.v1.GetBalanceRequest
-	85,  // 79: spliced.v1.NodeService.SubscribeEvents:input_type -> spliced.v1.SubscribeEventsRequest
-	130, // 80: spliced.v1.NodeService.ExportBooks:input_type -> spliced.v1.ExportBooksRequest
-	4,   // 81: spliced.v1.NodeService.ConnectPeer:input_type -> spliced.v1.ConnectPeerRequest
-	6,   // 82: spliced.v1.NodeService.DisconnectPeer:input_type -> spliced.v1.DisconnectPeerRequest
-	8,   // 83: spliced.v1.NodeService.SetForeground:input_type -> spliced.v1.SetForegroundRequest
-	10,  // 84: spliced.v1.NodeService.ListPeers:input_type -> spliced.v1.ListPeersRequest
-	12,  // 85: spliced.v1.NodeService.NewAddress:input_type -> spliced.v1.NewAddressRequest
-	14,  // 86: spliced.v1.NodeService.GetWallet:input_type -> spliced.v1.GetWalletRequest
-	16,  // 87: spliced.v1.NodeService.Withdraw:input_type -> spliced.v1.WithdrawRequest
-	18,  // 88: spliced.v1.NodeService.ListTransactions:input_type -> spliced.v1.ListTransactionsRequest
-	20,  // 89: spliced.v1.NodeService.BumpTransaction:input_type -> spliced.v1.BumpTransactionRequest
-	22,  // 90: spliced.v1.NodeService.OpenChannels:input_type -> spliced.v1.OpenChannelsRequest
-	25,  // 91: spliced.v1.NodeService.ListChannels:input_type -> spliced.v1.ListChannelsRequest
-	27,  // 92: spliced.v1.NodeService.GetChannel:input_type -> spliced.v1.GetChannelRequest
-	31,  // 93: spliced.v1.NodeService.CloseChannel:input_type -> spliced.v1.CloseChannelRequest
-	29,  // 94: spliced.v1.NodeService.SetChannelPolicy:input_type -> spliced.v1.SetChannelPolicyRequest
-	33,  // 95: spliced.v1.NodeService.QuoteChannel:input_type -> spliced.v1.QuoteChannelRequest
-	36,  // 96: spliced.v1.NodeService.CreateInvoice:input_type -> spliced.v1.CreateInvoiceRequest
-	38,  // 97: spliced.v1.NodeService.SettleInvoice:input_type -> spliced.v1.SettleInvoiceRequest
-	40,  // 98: spliced.v1.NodeService.CancelInvoice:input_type -> spliced.v1.CancelInvoiceRequest
-	42,  // 99: spliced.v1.NodeService.GetInvoice:input_type -> spliced.v1.GetInvoiceRequest
-	77,  // 100: spliced.v1.NodeService.ListInvoices:input_type -> spliced.v1.ListInvoicesRequest
-	43,  // 101: spliced.v1.NodeService.DecodeInvoice:input_type -> spliced.v1.DecodeInvoiceRequest
-	46,  // 102: spliced.v1.NodeService.QuotePayment:input_type -> spliced.v1.QuotePaymentRequest
-	51,  // 103: spliced.v1.NodeService.PayInvoice:input_type -> spliced.v1.PayInvoiceRequest
-	131, // 104: spliced.v1.NodeService.DecodeDestination:input_type -> spliced.v1.DecodeDestinationRequest
-	132, // 105: spliced.v1.NodeService.ResolveLightningAddress:input_type -> spliced.v1.ResolveLightningAddressRequest
-	133, // 106: spliced.v1.NodeService.PayLightningAddress:input_type -> spliced.v1.PayLightningAddressRequest
-	53,  // 107: spliced.v1.NodeService.Keysend:input_type -> spliced.v1.KeysendRequest
-	55,  // 108: spliced.v1.NodeService.GetPayment:input_type -> spliced.v1.GetPaymentRequest
-	79,  // 109: spliced.v1.NodeService.ListPayments:input_type -> spliced.v1.ListPaymentsRequest
-	134, // 110: spliced.v1.NodeService.ListForwards:input_type -> spliced.v1.ListForwardsRequest
-	135, // 111: spliced.v1.NodeService.GetGraph:input_type -> spliced.v1.GetGraphRequest
-	136, // 112: spliced.v1.NodeService.ListGraphChannels:input_type -> spliced.v1.ListGraphChannelsRequest
-	137, // 113: spliced.v1.NodeService.GetGraphNode:input_type -> spliced.v1.GetGraphNodeRequest
-	138, // 114: spliced.v1.NodeService.GetRoute:input_type -> spliced.v1.GetRouteRequest
-	48,  // 115: spliced.v1.NodeService.PruneHistory:input_type -> spliced.v1.PruneHistoryRequest
-	83,  // 116: spliced.v1.NodeService.QuoteSplice:input_type -> spliced.v1.QuoteSpliceRequest
-	57,  // 117: spliced.v1.NodeService.SpliceIn:input_type -> spliced.v1.SpliceInRequest
-	59,  // 118: spliced.v1.NodeService.SpliceOut:input_type -> spliced.v1.SpliceOutRequest
-	81,  // 119: spliced.v1.NodeService.BuyInbound:input_type -> spliced.v1.BuyInboundRequest
-	61,  // 120: spliced.v1.NodeService.CancelSplice:input_type -> spliced.v1.CancelSpliceRequest
-	63,  // 121: spliced.v1.NodeService.BumpSplice:input_type -> spliced.v1.BumpSpliceRequest
-	65,  // 122: spliced.v1.NodeService.ListSplices:input_type -> spliced.v1.ListSplicesRequest
-	67,  // 123: spliced.v1.NodeService.RunSettlement:input_type -> spliced.v1.RunSettlementRequest
-	69,  // 124: spliced.v1.NodeService.BumpSettlement:input_type -> spliced.v1.BumpSettlementRequest
-	71,  // 125: spliced.v1.NodeService.ListSettlements:input_type -> spliced.v1.ListSettlementsRequest
-	75,  // 126: spliced.v1.NodeService.GetSettlement:input_type -> spliced.v1.GetSettlementRequest
-	73,  // 127: spliced.v1.NodeService.ListSpliceRequests:input_type -> spliced.v1.ListSpliceRequestsRequest
-	1,   // 128: spliced.v1.NodeService.GetInfo:output_type -> spliced.v1.GetInfoResponse
-	139, // 129: spliced.v1.NodeService.GetCluster:output_type -> spliced.v1.GetClusterResponse
-	140, // 130: spliced.v1.NodeService.AddMachine:output_type -> spliced.v1.AddMachineResponse
-	141, // 131: spliced.v1.NodeService.DrainMachine:output_type -> spliced.v1.DrainMachineResponse
-	142, // 132: spliced.v1.NodeService.FinalizeUpgrade:output_type -> spliced.v1.FinalizeUpgradeResponse
-	143, // 133: spliced.v1.NodeService.SetReplicas:output_type -> spliced.v1.SetReplicasResponse
-	144, // 134: spliced.v1.NodeService.SetZones:output_type -> spliced.v1.SetZonesResponse
-	145, // 135: spliced.v1.NodeService.SplitShard:output_type -> spliced.v1.SplitShardResponse
-	146, // 136: spliced.v1.NodeService.MergeShards:output_type -> spliced.v1.MergeShardsResponse
-	147, // 137: spliced.v1.NodeService.ListMoves:output_type -> spliced.v1.ListMovesResponse
-	148, // 138: spliced.v1.NodeService.CancelMove:output_type -> spliced.v1.CancelMoveResponse
-	149, // 139: spliced.v1.NodeService.OverrideRestart:output_type -> spliced.v1.OverrideRestartResponse
-	150, // 140: spliced.v1.NodeService.Backup:output_type -> spliced.v1.BackupResponse
-	151, // 141: spliced.v1.NodeService.GetRecovery:output_type -> spliced.v1.GetRecoveryResponse
-	152, // 142: spliced.v1.NodeService.Recover:output_type -> spliced.v1.RecoverResponse
-	153, // 143: spliced.v1.NodeService.CreateToken:output_type -> spliced.v1.CreateTokenResponse
-	154, // 144: spliced.v1.NodeService.RevokeToken:output_type -> spliced.v1.RevokeTokenResponse
-	155, // 145: spliced.v1.NodeService.ListTokens:output_type -> spliced.v1.ListTokensResponse
-	156, // 146: spliced.v1.NodeService.ListAuditLog:output_type -> spliced.v1.ListAuditLogResponse
-	157, // 147: spliced.v1.NodeService.PruneAuditLog:output_type -> spliced.v1.PruneAuditLogResponse
-	158, // 148: spliced.v1.NodeService.CreateWebhook:output_type -> spliced.v1.CreateWebhookResponse
-	159, // 149: spliced.v1.NodeService.DeleteWebhook:output_type -> spliced.v1.DeleteWebhookResponse
-	160, // 150: spliced.v1.NodeService.GetWebhooks:output_type -> spliced.v1.GetWebhooksResponse
-	161, // 151: spliced.v1.NodeService.SignMessage:output_type -> spliced.v1.SignMessageResponse
-	162, // 152: spliced.v1.NodeService.VerifyMessage:output_type -> spliced.v1.VerifyMessageResponse
-	3,   // 153: spliced.v1.NodeService.GetBalance:output_type -> spliced.v1.GetBalanceResponse
-	86,  // 154: spliced.v1.NodeService.SubscribeEvents:output_type -> spliced.v1.SubscribeEventsResponse
-	163, // 155: spliced.v1.NodeService.ExportBooks:output_type -> spliced.v1.ExportBooksResponse
-	5,   // 156: spliced.v1.NodeService.ConnectPeer:output_type -> spliced.v1.ConnectPeerResponse
-	7,   // 157: spliced.v1.NodeService.DisconnectPeer:output_type -> spliced.v1.DisconnectPeerResponse
-	9,   // 158: spliced.v1.NodeService.SetForeground:output_type -> spliced.v1.SetForegroundResponse
-	11,  // 159: spliced.v1.NodeService.ListPeers:output_type -> spliced.v1.ListPeersResponse
-	13,  // 160: spliced.v1.NodeService.NewAddress:output_type -> spliced.v1.NewAddressResponse
-	15,  // 161: spliced.v1.NodeService.GetWallet:output_type -> spliced.v1.GetWalletResponse
-	17,  // 162: spliced.v1.NodeService.Withdraw:output_type -> spliced.v1.WithdrawResponse
-	19,  // 163: spliced.v1.NodeService.ListTransactions:output_type -> spliced.v1.ListTransactionsResponse
-	21,  // 164: spliced.v1.NodeService.BumpTransaction:output_type -> spliced.v1.BumpTransactionResponse
-	24,  // 165: spliced.v1.NodeService.OpenChannels:output_type -> spliced.v1.OpenChannelsResponse
-	26,  // 166: spliced.v1.NodeService.ListChannels:output_type -> spliced.v1.ListChannelsResponse
-	28,  // 167: spliced.v1.NodeService.GetChannel:output_type -> spliced.v1.GetChannelResponse
-	32,  // 168: spliced.v1.NodeService.CloseChannel:output_type -> spliced.v1.CloseChannelResponse
-	30,  // 169: spliced.v1.NodeService.SetChannelPolicy:output_type -> spliced.v1.SetChannelPolicyResponse
-	34,  // 170: spliced.v1.NodeService.QuoteChannel:output_type -> spliced.v1.QuoteChannelResponse
-	37,  // 171: spliced.v1.NodeService.CreateInvoice:output_type -> spliced.v1.CreateInvoiceResponse
-	39,  // 172: spliced.v1.NodeService.SettleInvoice:output_type -> spliced.v1.SettleInvoiceResponse
-	41,  // 173: spliced.v1.NodeService.CancelInvoice:output_type -> spliced.v1.CancelInvoiceResponse
-	50,  // 174: spliced.v1.NodeService.GetInvoice:output_type -> spliced.v1.GetInvoiceResponse
-	78,  // 175: spliced.v1.NodeService.ListInvoices:output_type -> spliced.v1.ListInvoicesResponse
-	44,  // 176: spliced.v1.NodeService.DecodeInvoice:output_type -> spliced.v1.DecodeInvoiceResponse
-	47,  // 177: spliced.v1.NodeService.QuotePayment:output_type -> spliced.v1.QuotePaymentResponse
-	52,  // 178: spliced.v1.NodeService.PayInvoice:output_type -> spliced.v1.PayInvoiceResponse
-	164, // 179: spliced.v1.NodeService.DecodeDestination:output_type -> spliced.v1.DecodeDestinationResponse
-	165, // 180: spliced.v1.NodeService.ResolveLightningAddress:output_type -> spliced.v1.ResolveLightningAddressResponse
-	166, // 181: spliced.v1.NodeService.PayLightningAddress:output_type -> spliced.v1.PayLightningAddressResponse
-	54,  // 182: spliced.v1.NodeService.Keysend:output_type -> spliced.v1.KeysendResponse
-	56,  // 183: spliced.v1.NodeService.GetPayment:output_type -> spliced.v1.GetPaymentResponse
-	80,  // 184: spliced.v1.NodeService.ListPayments:output_type -> spliced.v1.ListPaymentsResponse
-	167, // 185: spliced.v1.NodeService.ListForwards:output_type -> spliced.v1.ListForwardsResponse
-	168, // 186: spliced.v1.NodeService.GetGraph:output_type -> spliced.v1.GetGraphResponse
-	169, // 187: spliced.v1.NodeService.ListGraphChannels:output_type -> spliced.v1.ListGraphChannelsResponse
-	170, // 188: spliced.v1.NodeService.GetGraphNode:output_type -> spliced.v1.GetGraphNodeResponse
-	171, // 189: spliced.v1.NodeService.GetRoute:output_type -> spliced.v1.GetRouteResponse
-	49,  // 190: spliced.v1.NodeService.PruneHistory:output_type -> spliced.v1.PruneHistoryResponse
-	84,  // 191: spliced.v1.NodeService.QuoteSplice:output_type -> spliced.v1.QuoteSpliceResponse
-	58,  // 192: spliced.v1.NodeService.SpliceIn:output_type -> spliced.v1.SpliceInResponse
-	60,  // 193: spliced.v1.NodeService.SpliceOut:output_type -> spliced.v1.SpliceOutResponse
-	82,  // 194: spliced.v1.NodeService.BuyInbound:output_type -> spliced.v1.BuyInboundResponse
-	62,  // 195: spliced.v1.NodeService.CancelSplice:output_type -> spliced.v1.CancelSpliceResponse
-	64,  // 196: spliced.v1.NodeService.BumpSplice:output_type -> spliced.v1.BumpSpliceResponse
-	66,  // 197: spliced.v1.NodeService.ListSplices:output_type -> spliced.v1.ListSplicesResponse
-	68,  // 198: spliced.v1.NodeService.RunSettlement:output_type -> spliced.v1.RunSettlementResponse
-	70,  // 199: spliced.v1.NodeService.BumpSettlement:output_type -> spliced.v1.BumpSettlementResponse
-	72,  // 200: spliced.v1.NodeService.ListSettlements:output_type -> spliced.v1.ListSettlementsResponse
-	76,  // 201: spliced.v1.NodeService.GetSettlement:output_type -> spliced.v1.GetSettlementResponse
-	74,  // 202: spliced.v1.NodeService.ListSpliceRequests:output_type -> spliced.v1.ListSpliceRequestsResponse
-	128, // [128:203] is the sub-list for method output_type
-	53,  // [53:128] is the sub-list for method input_type
+	121, // 69: spliced.v1.NodeService.RotateToken:input_type -> spliced.v1.RotateTokenRequest
+	122, // 70: spliced.v1.NodeService.RevokeToken:input_type -> spliced.v1.RevokeTokenRequest
+	123, // 71: spliced.v1.NodeService.ListTokens:input_type -> spliced.v1.ListTokensRequest
+	124, // 72: spliced.v1.NodeService.ListAuditLog:input_type -> spliced.v1.ListAuditLogRequest
+	125, // 73: spliced.v1.NodeService.PruneAuditLog:input_type -> spliced.v1.PruneAuditLogRequest
+	126, // 74: spliced.v1.NodeService.CreateWebhook:input_type -> spliced.v1.CreateWebhookRequest
+	127, // 75: spliced.v1.NodeService.DeleteWebhook:input_type -> spliced.v1.DeleteWebhookRequest
+	128, // 76: spliced.v1.NodeService.GetWebhooks:input_type -> spliced.v1.GetWebhooksRequest
+	129, // 77: spliced.v1.NodeService.SignMessage:input_type -> spliced.v1.SignMessageRequest
+	130, // 78: spliced.v1.NodeService.VerifyMessage:input_type -> spliced.v1.VerifyMessageRequest
+	2,   // 79: spliced.v1.NodeService.GetBalance:input_type -> spliced.v1.GetBalanceRequest
+	131, // 80: spliced.v1.NodeService.ListHistory:input_type -> spliced.v1.ListHistoryRequest
+	85,  // 81: spliced.v1.NodeService.SubscribeEvents:input_type -> spliced.v1.SubscribeEventsRequest
+	132, // 82: spliced.v1.NodeService.ExportBooks:input_type -> spliced.v1.ExportBooksRequest
+	133, // 83: spliced.v1.NodeService.GetReport:input_type -> spliced.v1.GetReportRequest
+	134, // 84: spliced.v1.NodeService.ReloadPrices:input_type -> spliced.v1.ReloadPricesRequest
+	4,   // 85: spliced.v1.NodeService.ConnectPeer:input_type -> spliced.v1.ConnectPeerRequest
+	6,   // 86: spliced.v1.NodeService.DisconnectPeer:input_type -> spliced.v1.DisconnectPeerRequest
+	8,   // 87: spliced.v1.NodeService.SetForeground:input_type -> spliced.v1.SetForegroundRequest
+	10,  // 88: spliced.v1.NodeService.ListPeers:input_type -> spliced.v1.ListPeersRequest
+	12,  // 89: spliced.v1.NodeService.NewAddress:input_type -> spliced.v1.NewAddressRequest
+	14,  // 90: spliced.v1.NodeService.GetWallet:input_type -> spliced.v1.GetWalletRequest
+	16,  // 91: spliced.v1.NodeService.Withdraw:input_type -> spliced.v1.WithdrawRequest
+	18,  // 92: spliced.v1.NodeService.ListTransactions:input_type -> spliced.v1.ListTransactionsRequest
+	20,  // 93: spliced.v1.NodeService.BumpTransaction:input_type -> spliced.v1.BumpTransactionRequest
+	22,  // 94: spliced.v1.NodeService.OpenChannels:input_type -> spliced.v1.OpenChannelsRequest
+	25,  // 95: spliced.v1.NodeService.ListChannels:input_type -> spliced.v1.ListChannelsRequest
+	27,  // 96: spliced.v1.NodeService.GetChannel:input_type -> spliced.v1.GetChannelRequest
+	31,  // 97: spliced.v1.NodeService.CloseChannel:input_type -> spliced.v1.CloseChannelRequest
+	29,  // 98: spliced.v1.NodeService.SetChannelPolicy:input_type -> spliced.v1.SetChannelPolicyRequest
+	33,  // 99: spliced.v1.NodeService.QuoteChannel:input_type -> spliced.v1.QuoteChannelRequest
+	135, // 100: spliced.v1.NodeService.CreateOffer:input_type -> spliced.v1.CreateOfferRequest
+	136, // 101: spliced.v1.NodeService.ListOffers:input_type -> spliced.v1.ListOffersRequest
+	137, // 102: spliced.v1.NodeService.WithdrawOffer:input_type -> spliced.v1.WithdrawOfferRequest
+	138, // 103: spliced.v1.NodeService.SetReceiving:input_type -> spliced.v1.SetReceivingRequest
+	139, // 104: spliced.v1.NodeService.GetReceiving:input_type -> spliced.v1.GetReceivingRequest
+	140, // 105: spliced.v1.NodeService.RequestInvoice:input_type -> spliced.v1.RequestInvoiceRequest
+	36,  // 106: spliced.v1.NodeService.CreateInvoice:input_type -> spliced.v1.CreateInvoiceRequest
+	38,  // 107: spliced.v1.NodeService.SettleInvoice:input_type -> spliced.v1.SettleInvoiceRequest
+	40,  // 108: spliced.v1.NodeService.CancelInvoice:input_type -> spliced.v1.CancelInvoiceRequest
+	42,  // 109: spliced.v1.NodeService.GetInvoice:input_type -> spliced.v1.GetInvoiceRequest
+	77,  // 110: spliced.v1.NodeService.ListInvoices:input_type -> spliced.v1.ListInvoicesRequest
+	43,  // 111: spliced.v1.NodeService.DecodeInvoice:input_type -> spliced.v1.DecodeInvoiceRequest
+	46,  // 112: spliced.v1.NodeService.QuotePayment:input_type -> spliced.v1.QuotePaymentRequest
+	51,  // 113: spliced.v1.NodeService.PayInvoice:input_type -> spliced.v1.PayInvoiceRequest
+	141, // 114: spliced.v1.NodeService.DecodeDestination:input_type -> spliced.v1.DecodeDestinationRequest
+	142, // 115: spliced.v1.NodeService.ResolveLightningAddress:input_type -> spliced.v1.ResolveLightningAddressRequest
+	143, // 116: spliced.v1.NodeService.PayLightningAddress:input_type -> spliced.v1.PayLightningAddressRequest
+	144, // 117: spliced.v1.NodeService.PayOffer:input_type -> spliced.v1.PayOfferRequest
+	145, // 118: spliced.v1.NodeService.ResolveWithdrawCode:input_type -> spliced.v1.ResolveWithdrawCodeRequest
+	146, // 119: spliced.v1.NodeService.RedeemWithdrawCode:input_type -> spliced.v1.RedeemWithdrawCodeRequest
+	53,  // 120: spliced.v1.NodeService.Keysend:input_type -> spliced.v1.KeysendRequest
+	55,  // 121: spliced.v1.NodeService.GetPayment:input_type -> spliced.v1.GetPaymentRequest
+	79,  // 122: spliced.v1.NodeService.ListPayments:input_type -> spliced.v1.ListPaymentsRequest
+	147, // 123: spliced.v1.NodeService.ListForwards:input_type -> spliced.v1.ListForwardsRequest
+	148, // 124: spliced.v1.NodeService.GetGraph:input_type -> spliced.v1.GetGraphRequest
+	149, // 125: spliced.v1.NodeService.ListGraphChannels:input_type -> spliced.v1.ListGraphChannelsRequest
+	150, // 126: spliced.v1.NodeService.GetGraphNode:input_type -> spliced.v1.GetGraphNodeRequest
+	151, // 127: spliced.v1.NodeService.GetRoute:input_type -> spliced.v1.GetRouteRequest
+	48,  // 128: spliced.v1.NodeService.PruneHistory:input_type -> spliced.v1.PruneHistoryRequest
+	83,  // 129: spliced.v1.NodeService.QuoteSplice:input_type -> spliced.v1.QuoteSpliceRequest
+	57,  // 130: spliced.v1.NodeService.SpliceIn:input_type -> spliced.v1.SpliceInRequest
+	59,  // 131: spliced.v1.NodeService.SpliceOut:input_type -> spliced.v1.SpliceOutRequest
+	81,  // 132: spliced.v1.NodeService.BuyInbound:input_type -> spliced.v1.BuyInboundRequest
+	61,  // 133: spliced.v1.NodeService.CancelSplice:input_type -> spliced.v1.CancelSpliceRequest
+	63,  // 134: spliced.v1.NodeService.BumpSplice:input_type -> spliced.v1.BumpSpliceRequest
+	65,  // 135: spliced.v1.NodeService.ListSplices:input_type -> spliced.v1.ListSplicesRequest
+	67,  // 136: spliced.v1.NodeService.RunSettlement:input_type -> spliced.v1.RunSettlementRequest
+	69,  // 137: spliced.v1.NodeService.BumpSettlement:input_type -> spliced.v1.BumpSettlementRequest
+	71,  // 138: spliced.v1.NodeService.ListSettlements:input_type -> spliced.v1.ListSettlementsRequest
+	75,  // 139: spliced.v1.NodeService.GetSettlement:input_type -> spliced.v1.GetSettlementRequest
+	73,  // 140: spliced.v1.NodeService.ListSpliceRequests:input_type -> spliced.v1.ListSpliceRequestsRequest
+	1,   // 141: spliced.v1.NodeService.GetInfo:output_type -> spliced.v1.GetInfoResponse
+	152, // 142: spliced.v1.NodeService.GetCluster:output_type -> spliced.v1.GetClusterResponse
+	153, // 143: spliced.v1.NodeService.AddMachine:output_type -> spliced.v1.AddMachineResponse
+	154, // 144: spliced.v1.NodeService.DrainMachine:output_type -> spliced.v1.DrainMachineResponse
+	155, // 145: spliced.v1.NodeService.FinalizeUpgrade:output_type -> spliced.v1.FinalizeUpgradeResponse
+	156, // 146: spliced.v1.NodeService.SetReplicas:output_type -> spliced.v1.SetReplicasResponse
+	157, // 147: spliced.v1.NodeService.SetZones:output_type -> spliced.v1.SetZonesResponse
+	158, // 148: spliced.v1.NodeService.SplitShard:output_type -> spliced.v1.SplitShardResponse
+	159, // 149: spliced.v1.NodeService.MergeShards:output_type -> spliced.v1.MergeShardsResponse
+	160, // 150: spliced.v1.NodeService.ListMoves:output_type -> spliced.v1.ListMovesResponse
+	161, // 151: spliced.v1.NodeService.CancelMove:output_type -> spliced.v1.CancelMoveResponse
+	162, // 152: spliced.v1.NodeService.OverrideRestart:output_type -> spliced.v1.OverrideRestartResponse
+	163, // 153: spliced.v1.NodeService.Backup:output_type -> spliced.v1.BackupResponse
+	164, // 154: spliced.v1.NodeService.GetRecovery:output_type -> spliced.v1.GetRecoveryResponse
+	165, // 155: spliced.v1.NodeService.Recover:output_type -> spliced.v1.RecoverResponse
+	166, // 156: spliced.v1.NodeService.CreateToken:output_type -> spliced.v1.CreateTokenResponse
+	167, // 157: spliced.v1.NodeService.RotateToken:output_type -> spliced.v1.RotateTokenResponse
+	168, // 158: spliced.v1.NodeService.RevokeToken:output_type -> spliced.v1.RevokeTokenResponse
+	169, // 159: spliced.v1.NodeService.ListTokens:output_type -> spliced.v1.ListTokensResponse
+	170, // 160: spliced.v1.NodeService.ListAuditLog:output_type -> spliced.v1.ListAuditLogResponse
+	171, // 161: spliced.v1.NodeService.PruneAuditLog:output_type -> spliced.v1.PruneAuditLogResponse
+	172, // 162: spliced.v1.NodeService.CreateWebhook:output_type -> spliced.v1.CreateWebhookResponse
+	173, // 163: spliced.v1.NodeService.DeleteWebhook:output_type -> spliced.v1.DeleteWebhookResponse
+	174, // 164: spliced.v1.NodeService.GetWebhooks:output_type -> spliced.v1.GetWebhooksResponse
+	175, // 165: spliced.v1.NodeService.SignMessage:output_type -> spliced.v1.SignMessageResponse
+	176, // 166: spliced.v1.NodeService.VerifyMessage:output_type -> spliced.v1.VerifyMessageResponse
+	3,   // 167: spliced.v1.NodeService.GetBalance:output_type -> spliced.v1.GetBalanceResponse
+	177, // 168: spliced.v1.NodeService.ListHistory:output_type -> spliced.v1.ListHistoryResponse
+	86,  // 169: spliced.v1.NodeService.SubscribeEvents:output_type -> spliced.v1.SubscribeEventsResponse
+	178, // 170: spliced.v1.NodeService.ExportBooks:output_type -> spliced.v1.ExportBooksResponse
+	179, // 171: spliced.v1.NodeService.GetReport:output_type -> spliced.v1.GetReportResponse
+	180, // 172: spliced.v1.NodeService.ReloadPrices:output_type -> spliced.v1.ReloadPricesResponse
+	5,   // 173: spliced.v1.NodeService.ConnectPeer:output_type -> spliced.v1.ConnectPeerResponse
+	7,   // 174: spliced.v1.NodeService.DisconnectPeer:output_type -> spliced.v1.DisconnectPeerResponse
+	9,   // 175: spliced.v1.NodeService.SetForeground:output_type -> spliced.v1.SetForegroundResponse
+	11,  // 176: spliced.v1.NodeService.ListPeers:output_type -> spliced.v1.ListPeersResponse
+	13,  // 177: spliced.v1.NodeService.NewAddress:output_type -> spliced.v1.NewAddressResponse
+	15,  // 178: spliced.v1.NodeService.GetWallet:output_type -> spliced.v1.GetWalletResponse
+	17,  // 179: spliced.v1.NodeService.Withdraw:output_type -> spliced.v1.WithdrawResponse
+	19,  // 180: spliced.v1.NodeService.ListTransactions:output_type -> spliced.v1.ListTransactionsResponse
+	21,  // 181: spliced.v1.NodeService.BumpTransaction:output_type -> spliced.v1.BumpTransactionResponse
+	24,  // 182: spliced.v1.NodeService.OpenChannels:output_type -> spliced.v1.OpenChannelsResponse
+	26,  // 183: spliced.v1.NodeService.ListChannels:output_type -> spliced.v1.ListChannelsResponse
+	28,  // 184: spliced.v1.NodeService.GetChannel:output_type -> spliced.v1.GetChannelResponse
+	32,  // 185: spliced.v1.NodeService.CloseChannel:output_type -> spliced.v1.CloseChannelResponse
+	30,  // 186: spliced.v1.NodeService.SetChannelPolicy:output_type -> spliced.v1.SetChannelPolicyResponse
+	34,  // 187: spliced.v1.NodeService.QuoteChannel:output_type -> spliced.v1.QuoteChannelResponse
+	181, // 188: spliced.v1.NodeService.CreateOffer:output_type -> spliced.v1.CreateOfferResponse
+	182, // 189: spliced.v1.NodeService.ListOffers:output_type -> spliced.v1.ListOffersResponse
+	183, // 190: spliced.v1.NodeService.WithdrawOffer:output_type -> spliced.v1.WithdrawOfferResponse
+	184, // 191: spliced.v1.NodeService.SetReceiving:output_type -> spliced.v1.SetReceivingResponse
+	185, // 192: spliced.v1.NodeService.GetReceiving:output_type -> spliced.v1.GetReceivingResponse
+	186, // 193: spliced.v1.NodeService.RequestInvoice:output_type -> spliced.v1.RequestInvoiceResponse
+	37,  // 194: spliced.v1.NodeService.CreateInvoice:output_type -> spliced.v1.CreateInvoiceResponse
+	39,  // 195: spliced.v1.NodeService.SettleInvoice:output_type -> spliced.v1.SettleInvoiceResponse
+	41,  // 196: spliced.v1.NodeService.CancelInvoice:output_type -> spliced.v1.CancelInvoiceResponse
+	50,  // 197: spliced.v1.NodeService.GetInvoice:output_type -> spliced.v1.GetInvoiceResponse
+	78,  // 198: spliced.v1.NodeService.ListInvoices:output_type -> spliced.v1.ListInvoicesResponse
+	44,  // 199: spliced.v1.NodeService.DecodeInvoice:output_type -> spliced.v1.DecodeInvoiceResponse
+	47,  // 200: spliced.v1.NodeService.QuotePayment:output_type -> spliced.v1.QuotePaymentResponse
+	52,  // 201: spliced.v1.NodeService.PayInvoice:output_type -> spliced.v1.PayInvoiceResponse
+	187, // 202: spliced.v1.NodeService.DecodeDestination:output_type -> spliced.v1.DecodeDestinationResponse
+	188, // 203: spliced.v1.NodeService.ResolveLightningAddress:output_type -> spliced.v1.ResolveLightningAddressResponse
+	189, // 204: spliced.v1.NodeService.PayLightningAddress:output_type -> spliced.v1.PayLightningAddressResponse
+	190, // 205: spliced.v1.NodeService.PayOffer:output_type -> spliced.v1.PayOfferResponse
+	191, // 206: spliced.v1.NodeService.ResolveWithdrawCode:output_type -> spliced.v1.ResolveWithdrawCodeResponse
+	192, // 207: spliced.v1.NodeService.RedeemWithdrawCode:output_type -> spliced.v1.RedeemWithdrawCodeResponse
+	54,  // 208: spliced.v1.NodeService.Keysend:output_type -> spliced.v1.KeysendResponse
+	56,  // 209: spliced.v1.NodeService.GetPayment:output_type -> spliced.v1.GetPaymentResponse
+	80,  // 210: spliced.v1.NodeService.ListPayments:output_type -> spliced.v1.ListPaymentsResponse
+	193, // 211: spliced.v1.NodeService.ListForwards:output_type -> spliced.v1.ListForwardsResponse
+	194, // 212: spliced.v1.NodeService.GetGraph:output_type -> spliced.v1.GetGraphResponse
+	195, // 213: spliced.v1.NodeService.ListGraphChannels:output_type -> spliced.v1.ListGraphChannelsResponse
+	196, // 214: spliced.v1.NodeService.GetGraphNode:output_type -> spliced.v1.GetGraphNodeResponse
+	197, // 215: spliced.v1.NodeService.GetRoute:output_type -> spliced.v1.GetRouteResponse
+	49,  // 216: spliced.v1.NodeService.PruneHistory:output_type -> spliced.v1.PruneHistoryResponse
+	84,  // 217: spliced.v1.NodeService.QuoteSplice:output_type -> spliced.v1.QuoteSpliceResponse
+	58,  // 218: spliced.v1.NodeService.SpliceIn:output_type -> spliced.v1.SpliceInResponse
+	60,  // 219: spliced.v1.NodeService.SpliceOut:output_type -> spliced.v1.SpliceOutResponse
+	82,  // 220: spliced.v1.NodeService.BuyInbound:output_type -> spliced.v1.BuyInboundResponse
+	62,  // 221: spliced.v1.NodeService.CancelSplice:output_type -> spliced.v1.CancelSpliceResponse
+	64,  // 222: spliced.v1.NodeService.BumpSplice:output_type -> spliced.v1.BumpSpliceResponse
+	66,  // 223: spliced.v1.NodeService.ListSplices:output_type -> spliced.v1.ListSplicesResponse
+	68,  // 224: spliced.v1.NodeService.RunSettlement:output_type -> spliced.v1.RunSettlementResponse
+	70,  // 225: spliced.v1.NodeService.BumpSettlement:output_type -> spliced.v1.BumpSettlementResponse
+	72,  // 226: spliced.v1.NodeService.ListSettlements:output_type -> spliced.v1.ListSettlementsResponse
+	76,  // 227: spliced.v1.NodeService.GetSettlement:output_type -> spliced.v1.GetSettlementResponse
+	74,  // 228: spliced.v1.NodeService.ListSpliceRequests:output_type -> spliced.v1.ListSpliceRequestsResponse
+	141, // [141:229] is the sub-list for method output_type
+	53,  // [53:141] is the sub-list for method input_type
 	53,  // [53:53] is the sub-list for extension type_name
 	53,  // [53:53] is the sub-list for extension extendee
 	0,   // [0:53] is the sub-list for field type_name
@@ -6081,6 +6484,9 @@ func file_spliced_v1_service_proto_init() {
 	file_spliced_v1_destinations_proto_init()
 	file_spliced_v1_forwards_proto_init()
 	file_spliced_v1_graph_proto_init()
+	file_spliced_v1_history_proto_init()
+	file_spliced_v1_offers_proto_init()
+	file_spliced_v1_receiving_proto_init()
 	file_spliced_v1_recovery_proto_init()
 	file_spliced_v1_signing_proto_init()
 	file_spliced_v1_tokens_proto_init()

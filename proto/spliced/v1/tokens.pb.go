@@ -319,6 +319,153 @@ func (x *CreateTokenResponse) GetSecret() string {
 	return ""
 }
 
+type RotateTokenRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// How long the former secret still works, up to 7 days. That of a revoked or expired token never does.
+	GraceSeconds uint32 `protobuf:"varint,2,opt,name=grace_seconds,json=graceSeconds,proto3" json:"grace_seconds,omitempty"`
+	// If given, these replace the token's methods and limit, as in CreateTokenRequest.
+	Methods        []string `protobuf:"bytes,3,rep,name=methods,proto3" json:"methods,omitempty"`
+	DailyLimitMsat int64    `protobuf:"varint,4,opt,name=daily_limit_msat,json=dailyLimitMsat,proto3" json:"daily_limit_msat,omitempty"`
+	Unlimited      bool     `protobuf:"varint,5,opt,name=unlimited,proto3" json:"unlimited,omitempty"`
+	// With neither of these, the expiry stays.
+	ExpiresAt     *timestamppb.Timestamp `protobuf:"bytes,6,opt,name=expires_at,json=expiresAt,proto3" json:"expires_at,omitempty"`
+	NeverExpires  bool                   `protobuf:"varint,7,opt,name=never_expires,json=neverExpires,proto3" json:"never_expires,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RotateTokenRequest) Reset() {
+	*x = RotateTokenRequest{}
+	mi := &file_spliced_v1_tokens_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RotateTokenRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RotateTokenRequest) ProtoMessage() {}
+
+func (x *RotateTokenRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_spliced_v1_tokens_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RotateTokenRequest.ProtoReflect.Descriptor instead.
+func (*RotateTokenRequest) Descriptor() ([]byte, []int) {
+	return file_spliced_v1_tokens_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *RotateTokenRequest) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *RotateTokenRequest) GetGraceSeconds() uint32 {
+	if x != nil {
+		return x.GraceSeconds
+	}
+	return 0
+}
+
+func (x *RotateTokenRequest) GetMethods() []string {
+	if x != nil {
+		return x.Methods
+	}
+	return nil
+}
+
+func (x *RotateTokenRequest) GetDailyLimitMsat() int64 {
+	if x != nil {
+		return x.DailyLimitMsat
+	}
+	return 0
+}
+
+func (x *RotateTokenRequest) GetUnlimited() bool {
+	if x != nil {
+		return x.Unlimited
+	}
+	return false
+}
+
+func (x *RotateTokenRequest) GetExpiresAt() *timestamppb.Timestamp {
+	if x != nil {
+		return x.ExpiresAt
+	}
+	return nil
+}
+
+func (x *RotateTokenRequest) GetNeverExpires() bool {
+	if x != nil {
+		return x.NeverExpires
+	}
+	return false
+}
+
+type RotateTokenResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Token         *Token                 `protobuf:"bytes,1,opt,name=token,proto3" json:"token,omitempty"`
+	Secret        string                 `protobuf:"bytes,2,opt,name=secret,proto3" json:"secret,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RotateTokenResponse) Reset() {
+	*x = RotateTokenResponse{}
+	mi := &file_spliced_v1_tokens_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RotateTokenResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RotateTokenResponse) ProtoMessage() {}
+
+func (x *RotateTokenResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_spliced_v1_tokens_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RotateTokenResponse.ProtoReflect.Descriptor instead.
+func (*RotateTokenResponse) Descriptor() ([]byte, []int) {
+	return file_spliced_v1_tokens_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *RotateTokenResponse) GetToken() *Token {
+	if x != nil {
+		return x.Token
+	}
+	return nil
+}
+
+func (x *RotateTokenResponse) GetSecret() string {
+	if x != nil {
+		return x.Secret
+	}
+	return ""
+}
+
 type RevokeTokenRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -328,7 +475,7 @@ type RevokeTokenRequest struct {
 
 func (x *RevokeTokenRequest) Reset() {
 	*x = RevokeTokenRequest{}
-	mi := &file_spliced_v1_tokens_proto_msgTypes[3]
+	mi := &file_spliced_v1_tokens_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -340,7 +487,7 @@ func (x *RevokeTokenRequest) String() string {
 func (*RevokeTokenRequest) ProtoMessage() {}
 
 func (x *RevokeTokenRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_tokens_proto_msgTypes[3]
+	mi := &file_spliced_v1_tokens_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -353,7 +500,7 @@ func (x *RevokeTokenRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeTokenRequest.ProtoReflect.Descriptor instead.
 func (*RevokeTokenRequest) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_tokens_proto_rawDescGZIP(), []int{3}
+	return file_spliced_v1_tokens_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *RevokeTokenRequest) GetName() string {
@@ -364,15 +511,19 @@ func (x *RevokeTokenRequest) GetName() string {
 }
 
 type RevokeTokenResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Token         *Token                 `protobuf:"bytes,1,opt,name=token,proto3" json:"token,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Token *Token                 `protobuf:"bytes,1,opt,name=token,proto3" json:"token,omitempty"`
+	// The splices that this call has cancelled.
+	Cancelled []*Splice `protobuf:"bytes,2,rep,name=cancelled,proto3" json:"cancelled,omitempty"`
+	// Those that could not be cancelled, and may still be carried out. Each one's reason says why.
+	Uncancelled   []*Splice `protobuf:"bytes,3,rep,name=uncancelled,proto3" json:"uncancelled,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RevokeTokenResponse) Reset() {
 	*x = RevokeTokenResponse{}
-	mi := &file_spliced_v1_tokens_proto_msgTypes[4]
+	mi := &file_spliced_v1_tokens_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -384,7 +535,7 @@ func (x *RevokeTokenResponse) String() string {
 func (*RevokeTokenResponse) ProtoMessage() {}
 
 func (x *RevokeTokenResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_tokens_proto_msgTypes[4]
+	mi := &file_spliced_v1_tokens_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -397,12 +548,26 @@ func (x *RevokeTokenResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeTokenResponse.ProtoReflect.Descriptor instead.
 func (*RevokeTokenResponse) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_tokens_proto_rawDescGZIP(), []int{4}
+	return file_spliced_v1_tokens_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *RevokeTokenResponse) GetToken() *Token {
 	if x != nil {
 		return x.Token
+	}
+	return nil
+}
+
+func (x *RevokeTokenResponse) GetCancelled() []*Splice {
+	if x != nil {
+		return x.Cancelled
+	}
+	return nil
+}
+
+func (x *RevokeTokenResponse) GetUncancelled() []*Splice {
+	if x != nil {
+		return x.Uncancelled
 	}
 	return nil
 }
@@ -417,7 +582,7 @@ type ListTokensRequest struct {
 
 func (x *ListTokensRequest) Reset() {
 	*x = ListTokensRequest{}
-	mi := &file_spliced_v1_tokens_proto_msgTypes[5]
+	mi := &file_spliced_v1_tokens_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -429,7 +594,7 @@ func (x *ListTokensRequest) String() string {
 func (*ListTokensRequest) ProtoMessage() {}
 
 func (x *ListTokensRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_tokens_proto_msgTypes[5]
+	mi := &file_spliced_v1_tokens_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -442,7 +607,7 @@ func (x *ListTokensRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTokensRequest.ProtoReflect.Descriptor instead.
 func (*ListTokensRequest) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_tokens_proto_rawDescGZIP(), []int{5}
+	return file_spliced_v1_tokens_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ListTokensRequest) GetPageSize() int32 {
@@ -469,7 +634,7 @@ type ListTokensResponse struct {
 
 func (x *ListTokensResponse) Reset() {
 	*x = ListTokensResponse{}
-	mi := &file_spliced_v1_tokens_proto_msgTypes[6]
+	mi := &file_spliced_v1_tokens_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -481,7 +646,7 @@ func (x *ListTokensResponse) String() string {
 func (*ListTokensResponse) ProtoMessage() {}
 
 func (x *ListTokensResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_tokens_proto_msgTypes[6]
+	mi := &file_spliced_v1_tokens_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -494,7 +659,7 @@ func (x *ListTokensResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTokensResponse.ProtoReflect.Descriptor instead.
 func (*ListTokensResponse) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_tokens_proto_rawDescGZIP(), []int{6}
+	return file_spliced_v1_tokens_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ListTokensResponse) GetTokens() []*Token {
@@ -535,7 +700,7 @@ type AuditRecord struct {
 
 func (x *AuditRecord) Reset() {
 	*x = AuditRecord{}
-	mi := &file_spliced_v1_tokens_proto_msgTypes[7]
+	mi := &file_spliced_v1_tokens_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -547,7 +712,7 @@ func (x *AuditRecord) String() string {
 func (*AuditRecord) ProtoMessage() {}
 
 func (x *AuditRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_tokens_proto_msgTypes[7]
+	mi := &file_spliced_v1_tokens_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -560,7 +725,7 @@ func (x *AuditRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditRecord.ProtoReflect.Descriptor instead.
 func (*AuditRecord) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_tokens_proto_rawDescGZIP(), []int{7}
+	return file_spliced_v1_tokens_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *AuditRecord) GetAt() *timestamppb.Timestamp {
@@ -640,7 +805,7 @@ type ListAuditLogRequest struct {
 
 func (x *ListAuditLogRequest) Reset() {
 	*x = ListAuditLogRequest{}
-	mi := &file_spliced_v1_tokens_proto_msgTypes[8]
+	mi := &file_spliced_v1_tokens_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -652,7 +817,7 @@ func (x *ListAuditLogRequest) String() string {
 func (*ListAuditLogRequest) ProtoMessage() {}
 
 func (x *ListAuditLogRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_tokens_proto_msgTypes[8]
+	mi := &file_spliced_v1_tokens_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -665,7 +830,7 @@ func (x *ListAuditLogRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListAuditLogRequest.ProtoReflect.Descriptor instead.
 func (*ListAuditLogRequest) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_tokens_proto_rawDescGZIP(), []int{8}
+	return file_spliced_v1_tokens_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ListAuditLogRequest) GetPageSize() int32 {
@@ -713,7 +878,7 @@ type ListAuditLogResponse struct {
 
 func (x *ListAuditLogResponse) Reset() {
 	*x = ListAuditLogResponse{}
-	mi := &file_spliced_v1_tokens_proto_msgTypes[9]
+	mi := &file_spliced_v1_tokens_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -725,7 +890,7 @@ func (x *ListAuditLogResponse) String() string {
 func (*ListAuditLogResponse) ProtoMessage() {}
 
 func (x *ListAuditLogResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_tokens_proto_msgTypes[9]
+	mi := &file_spliced_v1_tokens_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -738,7 +903,7 @@ func (x *ListAuditLogResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListAuditLogResponse.ProtoReflect.Descriptor instead.
 func (*ListAuditLogResponse) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_tokens_proto_rawDescGZIP(), []int{9}
+	return file_spliced_v1_tokens_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ListAuditLogResponse) GetRecords() []*AuditRecord {
@@ -765,7 +930,7 @@ type PruneAuditLogRequest struct {
 
 func (x *PruneAuditLogRequest) Reset() {
 	*x = PruneAuditLogRequest{}
-	mi := &file_spliced_v1_tokens_proto_msgTypes[10]
+	mi := &file_spliced_v1_tokens_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -777,7 +942,7 @@ func (x *PruneAuditLogRequest) String() string {
 func (*PruneAuditLogRequest) ProtoMessage() {}
 
 func (x *PruneAuditLogRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_tokens_proto_msgTypes[10]
+	mi := &file_spliced_v1_tokens_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -790,7 +955,7 @@ func (x *PruneAuditLogRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PruneAuditLogRequest.ProtoReflect.Descriptor instead.
 func (*PruneAuditLogRequest) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_tokens_proto_rawDescGZIP(), []int{10}
+	return file_spliced_v1_tokens_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *PruneAuditLogRequest) GetBefore() *timestamppb.Timestamp {
@@ -809,7 +974,7 @@ type PruneAuditLogResponse struct {
 
 func (x *PruneAuditLogResponse) Reset() {
 	*x = PruneAuditLogResponse{}
-	mi := &file_spliced_v1_tokens_proto_msgTypes[11]
+	mi := &file_spliced_v1_tokens_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -821,7 +986,7 @@ func (x *PruneAuditLogResponse) String() string {
 func (*PruneAuditLogResponse) ProtoMessage() {}
 
 func (x *PruneAuditLogResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_tokens_proto_msgTypes[11]
+	mi := &file_spliced_v1_tokens_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -834,7 +999,7 @@ func (x *PruneAuditLogResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PruneAuditLogResponse.ProtoReflect.Descriptor instead.
 func (*PruneAuditLogResponse) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_tokens_proto_rawDescGZIP(), []int{11}
+	return file_spliced_v1_tokens_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *PruneAuditLogResponse) GetRecords() int64 {
@@ -849,7 +1014,7 @@ var File_spliced_v1_tokens_proto protoreflect.FileDescriptor
 const file_spliced_v1_tokens_proto_rawDesc = "" +
 	"\n" +
 	"\x17spliced/v1/tokens.proto\x12\n" +
-	"spliced.v1\x1a\x1fgoogle/protobuf/timestamp.proto\"\xfe\x02\n" +
+	"spliced.v1\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x16spliced/v1/types.proto\"\xfe\x02\n" +
 	"\x05Token\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12/\n" +
 	"\x06status\x18\x02 \x01(\x0e2\x17.spliced.v1.TokenStatusR\x06status\x12\x18\n" +
@@ -873,11 +1038,25 @@ const file_spliced_v1_tokens_proto_rawDesc = "" +
 	"expires_at\x18\x05 \x01(\v2\x1a.google.protobuf.TimestampR\texpiresAt\"V\n" +
 	"\x13CreateTokenResponse\x12'\n" +
 	"\x05token\x18\x01 \x01(\v2\x11.spliced.v1.TokenR\x05token\x12\x16\n" +
+	"\x06secret\x18\x02 \x01(\tR\x06secret\"\x8f\x02\n" +
+	"\x12RotateTokenRequest\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12#\n" +
+	"\rgrace_seconds\x18\x02 \x01(\rR\fgraceSeconds\x12\x18\n" +
+	"\amethods\x18\x03 \x03(\tR\amethods\x12(\n" +
+	"\x10daily_limit_msat\x18\x04 \x01(\x03R\x0edailyLimitMsat\x12\x1c\n" +
+	"\tunlimited\x18\x05 \x01(\bR\tunlimited\x129\n" +
+	"\n" +
+	"expires_at\x18\x06 \x01(\v2\x1a.google.protobuf.TimestampR\texpiresAt\x12#\n" +
+	"\rnever_expires\x18\a \x01(\bR\fneverExpires\"V\n" +
+	"\x13RotateTokenResponse\x12'\n" +
+	"\x05token\x18\x01 \x01(\v2\x11.spliced.v1.TokenR\x05token\x12\x16\n" +
 	"\x06secret\x18\x02 \x01(\tR\x06secret\"(\n" +
 	"\x12RevokeTokenRequest\x12\x12\n" +
-	"\x04name\x18\x01 \x01(\tR\x04name\">\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\"\xa6\x01\n" +
 	"\x13RevokeTokenResponse\x12'\n" +
-	"\x05token\x18\x01 \x01(\v2\x11.spliced.v1.TokenR\x05token\"O\n" +
+	"\x05token\x18\x01 \x01(\v2\x11.spliced.v1.TokenR\x05token\x120\n" +
+	"\tcancelled\x18\x02 \x03(\v2\x12.spliced.v1.SpliceR\tcancelled\x124\n" +
+	"\vuncancelled\x18\x03 \x03(\v2\x12.spliced.v1.SpliceR\vuncancelled\"O\n" +
 	"\x11ListTokensRequest\x12\x1b\n" +
 	"\tpage_size\x18\x01 \x01(\x05R\bpageSize\x12\x1d\n" +
 	"\n" +
@@ -930,42 +1109,49 @@ func file_spliced_v1_tokens_proto_rawDescGZIP() []byte {
 }
 
 var file_spliced_v1_tokens_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_spliced_v1_tokens_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_spliced_v1_tokens_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_spliced_v1_tokens_proto_goTypes = []any{
 	(TokenStatus)(0),              // 0: spliced.v1.TokenStatus
 	(*Token)(nil),                 // 1: spliced.v1.Token
 	(*CreateTokenRequest)(nil),    // 2: spliced.v1.CreateTokenRequest
 	(*CreateTokenResponse)(nil),   // 3: spliced.v1.CreateTokenResponse
-	(*RevokeTokenRequest)(nil),    // 4: spliced.v1.RevokeTokenRequest
-	(*RevokeTokenResponse)(nil),   // 5: spliced.v1.RevokeTokenResponse
-	(*ListTokensRequest)(nil),     // 6: spliced.v1.ListTokensRequest
-	(*ListTokensResponse)(nil),    // 7: spliced.v1.ListTokensResponse
-	(*AuditRecord)(nil),           // 8: spliced.v1.AuditRecord
-	(*ListAuditLogRequest)(nil),   // 9: spliced.v1.ListAuditLogRequest
-	(*ListAuditLogResponse)(nil),  // 10: spliced.v1.ListAuditLogResponse
-	(*PruneAuditLogRequest)(nil),  // 11: spliced.v1.PruneAuditLogRequest
-	(*PruneAuditLogResponse)(nil), // 12: spliced.v1.PruneAuditLogResponse
-	(*timestamppb.Timestamp)(nil), // 13: google.protobuf.Timestamp
+	(*RotateTokenRequest)(nil),    // 4: spliced.v1.RotateTokenRequest
+	(*RotateTokenResponse)(nil),   // 5: spliced.v1.RotateTokenResponse
+	(*RevokeTokenRequest)(nil),    // 6: spliced.v1.RevokeTokenRequest
+	(*RevokeTokenResponse)(nil),   // 7: spliced.v1.RevokeTokenResponse
+	(*ListTokensRequest)(nil),     // 8: spliced.v1.ListTokensRequest
+	(*ListTokensResponse)(nil),    // 9: spliced.v1.ListTokensResponse
+	(*AuditRecord)(nil),           // 10: spliced.v1.AuditRecord
+	(*ListAuditLogRequest)(nil),   // 11: spliced.v1.ListAuditLogRequest
+	(*ListAuditLogResponse)(nil),  // 12: spliced.v1.ListAuditLogResponse
+	(*PruneAuditLogRequest)(nil),  // 13: spliced.v1.PruneAuditLogRequest
+	(*PruneAuditLogResponse)(nil), // 14: spliced.v1.PruneAuditLogResponse
+	(*timestamppb.Timestamp)(nil), // 15: google.protobuf.Timestamp
+	(*Splice)(nil),                // 16: spliced.v1.Splice
 }
 var file_spliced_v1_tokens_proto_depIdxs = []int32{
 	0,  // 0: spliced.v1.Token.status:type_name -> spliced.v1.TokenStatus
-	13, // 1: spliced.v1.Token.created_at:type_name -> google.protobuf.Timestamp
-	13, // 2: spliced.v1.Token.expires_at:type_name -> google.protobuf.Timestamp
-	13, // 3: spliced.v1.Token.revoked_at:type_name -> google.protobuf.Timestamp
-	13, // 4: spliced.v1.CreateTokenRequest.expires_at:type_name -> google.protobuf.Timestamp
+	15, // 1: spliced.v1.Token.created_at:type_name -> google.protobuf.Timestamp
+	15, // 2: spliced.v1.Token.expires_at:type_name -> google.protobuf.Timestamp
+	15, // 3: spliced.v1.Token.revoked_at:type_name -> google.protobuf.Timestamp
+	15, // 4: spliced.v1.CreateTokenRequest.expires_at:type_name -> google.protobuf.Timestamp
 	1,  // 5: spliced.v1.CreateTokenResponse.token:type_name -> spliced.v1.Token
-	1,  // 6: spliced.v1.RevokeTokenResponse.token:type_name -> spliced.v1.Token
-	1,  // 7: spliced.v1.ListTokensResponse.tokens:type_name -> spliced.v1.Token
-	13, // 8: spliced.v1.AuditRecord.at:type_name -> google.protobuf.Timestamp
-	13, // 9: spliced.v1.ListAuditLogRequest.from:type_name -> google.protobuf.Timestamp
-	13, // 10: spliced.v1.ListAuditLogRequest.until:type_name -> google.protobuf.Timestamp
-	8,  // 11: spliced.v1.ListAuditLogResponse.records:type_name -> spliced.v1.AuditRecord
-	13, // 12: spliced.v1.PruneAuditLogRequest.before:type_name -> google.protobuf.Timestamp
-	13, // [13:13] is the sub-list for method output_type
-	13, // [13:13] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	15, // 6: spliced.v1.RotateTokenRequest.expires_at:type_name -> google.protobuf.Timestamp
+	1,  // 7: spliced.v1.RotateTokenResponse.token:type_name -> spliced.v1.Token
+	1,  // 8: spliced.v1.RevokeTokenResponse.token:type_name -> spliced.v1.Token
+	16, // 9: spliced.v1.RevokeTokenResponse.cancelled:type_name -> spliced.v1.Splice
+	16, // 10: spliced.v1.RevokeTokenResponse.uncancelled:type_name -> spliced.v1.Splice
+	1,  // 11: spliced.v1.ListTokensResponse.tokens:type_name -> spliced.v1.Token
+	15, // 12: spliced.v1.AuditRecord.at:type_name -> google.protobuf.Timestamp
+	15, // 13: spliced.v1.ListAuditLogRequest.from:type_name -> google.protobuf.Timestamp
+	15, // 14: spliced.v1.ListAuditLogRequest.until:type_name -> google.protobuf.Timestamp
+	10, // 15: spliced.v1.ListAuditLogResponse.records:type_name -> spliced.v1.AuditRecord
+	15, // 16: spliced.v1.PruneAuditLogRequest.before:type_name -> google.protobuf.Timestamp
+	17, // [17:17] is the sub-list for method output_type
+	17, // [17:17] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_spliced_v1_tokens_proto_init() }
@@ -973,13 +1159,14 @@ func file_spliced_v1_tokens_proto_init() {
 	if File_spliced_v1_tokens_proto != nil {
 		return
 	}
+	file_spliced_v1_types_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_spliced_v1_tokens_proto_rawDesc), len(file_spliced_v1_tokens_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   12,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -81,6 +81,65 @@ func (ChannelStatus) EnumDescriptor() ([]byte, []int) {
 	return file_spliced_v1_types_proto_rawDescGZIP(), []int{0}
 }
 
+type GuardStatus int32
+
+const (
+	// The node has no watchtower, or the channel is closed.
+	GuardStatus_GUARD_STATUS_UNSPECIFIED GuardStatus = 0
+	// The peer's commitments have no branch for a tower. An upgraded hub adds it in the next payments.
+	GuardStatus_GUARD_STATUS_AWAITS_PEER GuardStatus = 1
+	// The funding has had commitments without that branch. They stay valid until any splice locks.
+	GuardStatus_GUARD_STATUS_AWAITS_SPLICE GuardStatus = 2
+	// The tower has yet to answer since the node started, or has failed, refused or fallen behind since.
+	GuardStatus_GUARD_STATUS_AWAITS_TOWER GuardStatus = 3
+	GuardStatus_GUARD_STATUS_GUARDED      GuardStatus = 4
+)
+
+// Enum value maps for GuardStatus.
+var (
+	GuardStatus_name = map[int32]string{
+		0: "GUARD_STATUS_UNSPECIFIED",
+		1: "GUARD_STATUS_AWAITS_PEER",
+		2: "GUARD_STATUS_AWAITS_SPLICE",
+		3: "GUARD_STATUS_AWAITS_TOWER",
+		4: "GUARD_STATUS_GUARDED",
+	}
+	GuardStatus_value = map[string]int32{
+		"GUARD_STATUS_UNSPECIFIED":   0,
+		"GUARD_STATUS_AWAITS_PEER":   1,
+		"GUARD_STATUS_AWAITS_SPLICE": 2,
+		"GUARD_STATUS_AWAITS_TOWER":  3,
+		"GUARD_STATUS_GUARDED":       4,
+	}
+)
+
+func (x GuardStatus) Enum() *GuardStatus {
+	p := new(GuardStatus)
+	*p = x
+	return p
+}
+
+func (x GuardStatus) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (GuardStatus) Descriptor() protoreflect.EnumDescriptor {
+	return file_spliced_v1_types_proto_enumTypes[1].Descriptor()
+}
+
+func (GuardStatus) Type() protoreflect.EnumType {
+	return &file_spliced_v1_types_proto_enumTypes[1]
+}
+
+func (x GuardStatus) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use GuardStatus.Descriptor instead.
+func (GuardStatus) EnumDescriptor() ([]byte, []int) {
+	return file_spliced_v1_types_proto_rawDescGZIP(), []int{1}
+}
+
 type InvoiceStatus int32
 
 const (
@@ -135,11 +194,11 @@ func (x InvoiceStatus) String() string {
 }
 
 func (InvoiceStatus) Descriptor() protoreflect.EnumDescriptor {
-	return file_spliced_v1_types_proto_enumTypes[1].Descriptor()
+	return file_spliced_v1_types_proto_enumTypes[2].Descriptor()
 }
 
 func (InvoiceStatus) Type() protoreflect.EnumType {
-	return &file_spliced_v1_types_proto_enumTypes[1]
+	return &file_spliced_v1_types_proto_enumTypes[2]
 }
 
 func (x InvoiceStatus) Number() protoreflect.EnumNumber {
@@ -148,7 +207,7 @@ func (x InvoiceStatus) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use InvoiceStatus.Descriptor instead.
 func (InvoiceStatus) EnumDescriptor() ([]byte, []int) {
-	return file_spliced_v1_types_proto_rawDescGZIP(), []int{1}
+	return file_spliced_v1_types_proto_rawDescGZIP(), []int{2}
 }
 
 type PaymentStatus int32
@@ -191,11 +250,11 @@ func (x PaymentStatus) String() string {
 }
 
 func (PaymentStatus) Descriptor() protoreflect.EnumDescriptor {
-	return file_spliced_v1_types_proto_enumTypes[2].Descriptor()
+	return file_spliced_v1_types_proto_enumTypes[3].Descriptor()
 }
 
 func (PaymentStatus) Type() protoreflect.EnumType {
-	return &file_spliced_v1_types_proto_enumTypes[2]
+	return &file_spliced_v1_types_proto_enumTypes[3]
 }
 
 func (x PaymentStatus) Number() protoreflect.EnumNumber {
@@ -204,19 +263,21 @@ func (x PaymentStatus) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use PaymentStatus.Descriptor instead.
 func (PaymentStatus) EnumDescriptor() ([]byte, []int) {
-	return file_spliced_v1_types_proto_rawDescGZIP(), []int{2}
+	return file_spliced_v1_types_proto_rawDescGZIP(), []int{3}
 }
 
 // SpliceMode says which transaction carries a splice.
 type SpliceMode int32
 
 const (
-	// The next settlement if the channel has a hub and both ends take part in settlements, else NOW.
+	// NOW for a splice-out of a node that runs inside an app, and otherwise SETTLEMENT.
 	SpliceMode_SPLICE_MODE_UNSPECIFIED SpliceMode = 0
 	// A standard splice of its own, at once.
 	SpliceMode_SPLICE_MODE_NOW SpliceMode = 1
 	// The peer's next standard splice or replacement.
 	SpliceMode_SPLICE_MODE_JOIN SpliceMode = 2
+	// The next settlement if the channel has a hub and both ends take part in settlements, else NOW.
+	SpliceMode_SPLICE_MODE_SETTLEMENT SpliceMode = 3
 )
 
 // Enum value maps for SpliceMode.
@@ -225,11 +286,13 @@ var (
 		0: "SPLICE_MODE_UNSPECIFIED",
 		1: "SPLICE_MODE_NOW",
 		2: "SPLICE_MODE_JOIN",
+		3: "SPLICE_MODE_SETTLEMENT",
 	}
 	SpliceMode_value = map[string]int32{
 		"SPLICE_MODE_UNSPECIFIED": 0,
 		"SPLICE_MODE_NOW":         1,
 		"SPLICE_MODE_JOIN":        2,
+		"SPLICE_MODE_SETTLEMENT":  3,
 	}
 )
 
@@ -244,11 +307,11 @@ func (x SpliceMode) String() string {
 }
 
 func (SpliceMode) Descriptor() protoreflect.EnumDescriptor {
-	return file_spliced_v1_types_proto_enumTypes[3].Descriptor()
+	return file_spliced_v1_types_proto_enumTypes[4].Descriptor()
 }
 
 func (SpliceMode) Type() protoreflect.EnumType {
-	return &file_spliced_v1_types_proto_enumTypes[3]
+	return &file_spliced_v1_types_proto_enumTypes[4]
 }
 
 func (x SpliceMode) Number() protoreflect.EnumNumber {
@@ -257,7 +320,7 @@ func (x SpliceMode) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use SpliceMode.Descriptor instead.
 func (SpliceMode) EnumDescriptor() ([]byte, []int) {
-	return file_spliced_v1_types_proto_rawDescGZIP(), []int{3}
+	return file_spliced_v1_types_proto_rawDescGZIP(), []int{4}
 }
 
 // A request whose negotiation aborts or whose candidates die is queued again, unless its attempts have run out or it has been hindered for 144 blocks.
@@ -311,11 +374,11 @@ func (x SpliceStatus) String() string {
 }
 
 func (SpliceStatus) Descriptor() protoreflect.EnumDescriptor {
-	return file_spliced_v1_types_proto_enumTypes[4].Descriptor()
+	return file_spliced_v1_types_proto_enumTypes[5].Descriptor()
 }
 
 func (SpliceStatus) Type() protoreflect.EnumType {
-	return &file_spliced_v1_types_proto_enumTypes[4]
+	return &file_spliced_v1_types_proto_enumTypes[5]
 }
 
 func (x SpliceStatus) Number() protoreflect.EnumNumber {
@@ -324,7 +387,7 @@ func (x SpliceStatus) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use SpliceStatus.Descriptor instead.
 func (SpliceStatus) EnumDescriptor() ([]byte, []int) {
-	return file_spliced_v1_types_proto_rawDescGZIP(), []int{4}
+	return file_spliced_v1_types_proto_rawDescGZIP(), []int{5}
 }
 
 // A bump goes back to DRAFTING.
@@ -380,11 +443,11 @@ func (x SettlementStatus) String() string {
 }
 
 func (SettlementStatus) Descriptor() protoreflect.EnumDescriptor {
-	return file_spliced_v1_types_proto_enumTypes[5].Descriptor()
+	return file_spliced_v1_types_proto_enumTypes[6].Descriptor()
 }
 
 func (SettlementStatus) Type() protoreflect.EnumType {
-	return &file_spliced_v1_types_proto_enumTypes[5]
+	return &file_spliced_v1_types_proto_enumTypes[6]
 }
 
 func (x SettlementStatus) Number() protoreflect.EnumNumber {
@@ -393,7 +456,7 @@ func (x SettlementStatus) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use SettlementStatus.Descriptor instead.
 func (SettlementStatus) EnumDescriptor() ([]byte, []int) {
-	return file_spliced_v1_types_proto_rawDescGZIP(), []int{5}
+	return file_spliced_v1_types_proto_rawDescGZIP(), []int{6}
 }
 
 // WakeReason says what waits for a peer.
@@ -411,6 +474,8 @@ const (
 	WakeReason_WAKE_REASON_SPLICE WakeReason = 4
 	// A cooperative close that it has yet to sign.
 	WakeReason_WAKE_REASON_CLOSE WakeReason = 5
+	// A payer is waiting for an invoice. The wake names no channel.
+	WakeReason_WAKE_REASON_REQUEST WakeReason = 6
 )
 
 // Enum value maps for WakeReason.
@@ -422,6 +487,7 @@ var (
 		3: "WAKE_REASON_SETTLEMENT",
 		4: "WAKE_REASON_SPLICE",
 		5: "WAKE_REASON_CLOSE",
+		6: "WAKE_REASON_REQUEST",
 	}
 	WakeReason_value = map[string]int32{
 		"WAKE_REASON_UNSPECIFIED": 0,
@@ -430,6 +496,7 @@ var (
 		"WAKE_REASON_SETTLEMENT":  3,
 		"WAKE_REASON_SPLICE":      4,
 		"WAKE_REASON_CLOSE":       5,
+		"WAKE_REASON_REQUEST":     6,
 	}
 )
 
@@ -444,11 +511,11 @@ func (x WakeReason) String() string {
 }
 
 func (WakeReason) Descriptor() protoreflect.EnumDescriptor {
-	return file_spliced_v1_types_proto_enumTypes[6].Descriptor()
+	return file_spliced_v1_types_proto_enumTypes[7].Descriptor()
 }
 
 func (WakeReason) Type() protoreflect.EnumType {
-	return &file_spliced_v1_types_proto_enumTypes[6]
+	return &file_spliced_v1_types_proto_enumTypes[7]
 }
 
 func (x WakeReason) Number() protoreflect.EnumNumber {
@@ -457,7 +524,7 @@ func (x WakeReason) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use WakeReason.Descriptor instead.
 func (WakeReason) EnumDescriptor() ([]byte, []int) {
-	return file_spliced_v1_types_proto_rawDescGZIP(), []int{6}
+	return file_spliced_v1_types_proto_rawDescGZIP(), []int{7}
 }
 
 // Error is the detail of every failed call, and the cause of a failed payment.
@@ -585,8 +652,12 @@ type ChannelBalance struct {
 	// The part of local_msat that is in channels whose funding has fewer than 3 confirmations. It can be
 	// spent, and the peer that opened them could still take it back.
 	UnconfirmedMsat int64 `protobuf:"varint,11,opt,name=unconfirmed_msat,json=unconfirmedMsat,proto3" json:"unconfirmed_msat,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The part of local_msat that must stay in the channels until they close. It is zero on a hub.
+	ReserveMsat int64 `protobuf:"varint,30,opt,name=reserve_msat,json=reserveMsat,proto3" json:"reserve_msat,omitempty"`
+	// The most that one invoice can be paid without buying room, in parts over all channels. receivable_msat is that of the best one.
+	ReceivableInPartsMsat int64 `protobuf:"varint,31,opt,name=receivable_in_parts_msat,json=receivableInPartsMsat,proto3" json:"receivable_in_parts_msat,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *ChannelBalance) Reset() {
@@ -696,6 +767,20 @@ func (x *ChannelBalance) GetUnconfirmedMsat() int64 {
 	return 0
 }
 
+func (x *ChannelBalance) GetReserveMsat() int64 {
+	if x != nil {
+		return x.ReserveMsat
+	}
+	return 0
+}
+
+func (x *ChannelBalance) GetReceivableInPartsMsat() int64 {
+	if x != nil {
+		return x.ReceivableInPartsMsat
+	}
+	return 0
+}
+
 // WalletBalance is a node's money on chain. The amounts do not overlap.
 type WalletBalance struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -708,9 +793,12 @@ type WalletBalance struct {
 	// Kept for the fees of force-closes.
 	AnchorReserveSat int64 `protobuf:"varint,4,opt,name=anchor_reserve_sat,json=anchorReserveSat,proto3" json:"anchor_reserve_sat,omitempty"`
 	// Deposits that are in the mempool. Their senders can still take them back, so they are no part of the wallet's money.
-	IncomingSat   int64 `protobuf:"varint,5,opt,name=incoming_sat,json=incomingSat,proto3" json:"incoming_sat,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IncomingSat int64 `protobuf:"varint,5,opt,name=incoming_sat,json=incomingSat,proto3" json:"incoming_sat,omitempty"`
+	// The part of spendable_sat that was paid to swap-in addresses, and why those deposits have not joined a channel.
+	SwapInWaitingSat int64  `protobuf:"varint,20,opt,name=swap_in_waiting_sat,json=swapInWaitingSat,proto3" json:"swap_in_waiting_sat,omitempty"`
+	SwapInReason     string `protobuf:"bytes,21,opt,name=swap_in_reason,json=swapInReason,proto3" json:"swap_in_reason,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *WalletBalance) Reset() {
@@ -776,6 +864,20 @@ func (x *WalletBalance) GetIncomingSat() int64 {
 		return x.IncomingSat
 	}
 	return 0
+}
+
+func (x *WalletBalance) GetSwapInWaitingSat() int64 {
+	if x != nil {
+		return x.SwapInWaitingSat
+	}
+	return 0
+}
+
+func (x *WalletBalance) GetSwapInReason() string {
+	if x != nil {
+		return x.SwapInReason
+	}
+	return ""
 }
 
 // Coin is an unspent output of the wallet.
@@ -1281,7 +1383,11 @@ type Channel struct {
 	// The peer's price for paying any invoice, if it does that and is online.
 	TrampolinePrice *Policy `protobuf:"bytes,36,opt,name=trampoline_price,json=trampolinePrice,proto3" json:"trampoline_price,omitempty"`
 	// Absent on a node that does not forward.
-	Activity      *ChannelActivity `protobuf:"bytes,45,opt,name=activity,proto3" json:"activity,omitempty"`
+	Activity *ChannelActivity `protobuf:"bytes,45,opt,name=activity,proto3" json:"activity,omitempty"`
+	// Whether the node's watchtower would punish the peer.
+	Guard GuardStatus `protobuf:"varint,50,opt,name=guard,proto3,enum=spliced.v1.GuardStatus" json:"guard,omitempty"`
+	// The channel reserve: what our balance may not fall below. It is zero on a hub.
+	ReserveSat    int64 `protobuf:"varint,60,opt,name=reserve_sat,json=reserveSat,proto3" json:"reserve_sat,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1545,6 +1651,20 @@ func (x *Channel) GetActivity() *ChannelActivity {
 		return x.Activity
 	}
 	return nil
+}
+
+func (x *Channel) GetGuard() GuardStatus {
+	if x != nil {
+		return x.Guard
+	}
+	return GuardStatus_GUARD_STATUS_UNSPECIFIED
+}
+
+func (x *Channel) GetReserveSat() int64 {
+	if x != nil {
+		return x.ReserveSat
+	}
+	return 0
 }
 
 type ChannelRouting struct {
@@ -2053,13 +2173,17 @@ type Invoice struct {
 	ExpiresAt    *timestamppb.Timestamp `protobuf:"bytes,9,opt,name=expires_at,json=expiresAt,proto3" json:"expires_at,omitempty"`
 	// The part of received_msat that went back.
 	ReversedMsat int64 `protobuf:"varint,10,opt,name=reversed_msat,json=reversedMsat,proto3" json:"reversed_msat,omitempty"`
-	// The most that the hub may keep of the payment, for opening a channel.
-	OpeningFeeMsat int64                  `protobuf:"varint,11,opt,name=opening_fee_msat,json=openingFeeMsat,proto3" json:"opening_fee_msat,omitempty"`
-	IdempotencyKey string                 `protobuf:"bytes,12,opt,name=idempotency_key,json=idempotencyKey,proto3" json:"idempotency_key,omitempty"`
-	ExternalId     string                 `protobuf:"bytes,13,opt,name=external_id,json=externalId,proto3" json:"external_id,omitempty"`
-	PaidAt         *timestamppb.Timestamp `protobuf:"bytes,14,opt,name=paid_at,json=paidAt,proto3" json:"paid_at,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The most that the hub may keep of the payment, for opening a channel. With fallback_fee_msat it is zero, until the hub has kept a fee.
+	OpeningFeeMsat int64 `protobuf:"varint,11,opt,name=opening_fee_msat,json=openingFeeMsat,proto3" json:"opening_fee_msat,omitempty"`
+	// The most that the hub may keep to make room, should the payment find none. Under a policy, it is the limit when the invoice was made.
+	FallbackFeeMsat int64                  `protobuf:"varint,20,opt,name=fallback_fee_msat,json=fallbackFeeMsat,proto3" json:"fallback_fee_msat,omitempty"`
+	IdempotencyKey  string                 `protobuf:"bytes,12,opt,name=idempotency_key,json=idempotencyKey,proto3" json:"idempotency_key,omitempty"`
+	ExternalId      string                 `protobuf:"bytes,13,opt,name=external_id,json=externalId,proto3" json:"external_id,omitempty"`
+	PaidAt          *timestamppb.Timestamp `protobuf:"bytes,14,opt,name=paid_at,json=paidAt,proto3" json:"paid_at,omitempty"`
+	// The token whose key idempotency_key is. It is empty for the admin's, and for a key that all tokens share.
+	KeyOwner      string `protobuf:"bytes,30,opt,name=key_owner,json=keyOwner,proto3" json:"key_owner,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Invoice) Reset() {
@@ -2169,6 +2293,13 @@ func (x *Invoice) GetOpeningFeeMsat() int64 {
 	return 0
 }
 
+func (x *Invoice) GetFallbackFeeMsat() int64 {
+	if x != nil {
+		return x.FallbackFeeMsat
+	}
+	return 0
+}
+
 func (x *Invoice) GetIdempotencyKey() string {
 	if x != nil {
 		return x.IdempotencyKey
@@ -2190,6 +2321,13 @@ func (x *Invoice) GetPaidAt() *timestamppb.Timestamp {
 	return nil
 }
 
+func (x *Invoice) GetKeyOwner() string {
+	if x != nil {
+		return x.KeyOwner
+	}
+	return ""
+}
+
 // Payment is one that we sent.
 type Payment struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
@@ -2206,7 +2344,11 @@ type Payment struct {
 	Attempts  int32                  `protobuf:"varint,9,opt,name=attempts,proto3" json:"attempts,omitempty"`
 	CreatedAt *timestamppb.Timestamp `protobuf:"bytes,10,opt,name=created_at,json=createdAt,proto3" json:"created_at,omitempty"`
 	// How many HTLCs of this node carried it, once it has succeeded.
-	Parts         int32 `protobuf:"varint,11,opt,name=parts,proto3" json:"parts,omitempty"`
+	Parts int32 `protobuf:"varint,11,opt,name=parts,proto3" json:"parts,omitempty"`
+	// What the payee has taken, once it has succeeded. It is amount_msat, and falls if a part comes back after the proof.
+	DeliveredMsat int64 `protobuf:"varint,12,opt,name=delivered_msat,json=deliveredMsat,proto3" json:"delivered_msat,omitempty"`
+	// The token whose key idempotency_key is. It is empty for the admin's, and for a key that all tokens share.
+	KeyOwner      string `protobuf:"bytes,30,opt,name=key_owner,json=keyOwner,proto3" json:"key_owner,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2318,6 +2460,20 @@ func (x *Payment) GetParts() int32 {
 	return 0
 }
 
+func (x *Payment) GetDeliveredMsat() int64 {
+	if x != nil {
+		return x.DeliveredMsat
+	}
+	return 0
+}
+
+func (x *Payment) GetKeyOwner() string {
+	if x != nil {
+		return x.KeyOwner
+	}
+	return ""
+}
+
 // Splice is a request of ours to resize a channel.
 type Splice struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
@@ -2335,7 +2491,9 @@ type Splice struct {
 	Reason    string                 `protobuf:"bytes,8,opt,name=reason,proto3" json:"reason,omitempty"`
 	CreatedAt *timestamppb.Timestamp `protobuf:"bytes,9,opt,name=created_at,json=createdAt,proto3" json:"created_at,omitempty"`
 	// The capacity that it buys from the hub. amount_sat is then the price, negative.
-	InboundSat    int64 `protobuf:"varint,10,opt,name=inbound_sat,json=inboundSat,proto3" json:"inbound_sat,omitempty"`
+	InboundSat int64 `protobuf:"varint,10,opt,name=inbound_sat,json=inboundSat,proto3" json:"inbound_sat,omitempty"`
+	// The token whose key idempotency_key is. It is empty for the admin's, and for a key that all tokens share.
+	KeyOwner      string `protobuf:"bytes,30,opt,name=key_owner,json=keyOwner,proto3" json:"key_owner,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2438,6 +2596,13 @@ func (x *Splice) GetInboundSat() int64 {
 		return x.InboundSat
 	}
 	return 0
+}
+
+func (x *Splice) GetKeyOwner() string {
+	if x != nil {
+		return x.KeyOwner
+	}
+	return ""
 }
 
 // Settlement is many splices in one transaction.
@@ -3256,7 +3421,7 @@ const file_spliced_v1_types_proto_rawDesc = "" +
 	"\x0eretry_after_ms\x18\x05 \x01(\x05R\fretryAfterMs\x12#\n" +
 	"\rattempt_token\x18\x06 \x01(\tR\fattemptToken\x12:\n" +
 	"\vrefused_ago\x18\a \x01(\v2\x19.google.protobuf.DurationR\n" +
-	"refusedAgo\"\xae\x03\n" +
+	"refusedAgo\"\x8a\x04\n" +
 	"\x0eChannelBalance\x12\x1d\n" +
 	"\n" +
 	"local_msat\x18\x01 \x01(\x03R\tlocalMsat\x12%\n" +
@@ -3270,14 +3435,18 @@ const file_spliced_v1_types_proto_rawDesc = "" +
 	"\rqueued_in_sat\x18\t \x01(\x03R\vqueuedInSat\x12$\n" +
 	"\x0equeued_out_sat\x18\n" +
 	" \x01(\x03R\fqueuedOutSat\x12)\n" +
-	"\x10unconfirmed_msat\x18\v \x01(\x03R\x0funconfirmedMsat\"\xc9\x01\n" +
+	"\x10unconfirmed_msat\x18\v \x01(\x03R\x0funconfirmedMsat\x12!\n" +
+	"\freserve_msat\x18\x1e \x01(\x03R\vreserveMsat\x127\n" +
+	"\x18receivable_in_parts_msat\x18\x1f \x01(\x03R\x15receivableInPartsMsat\"\x9e\x02\n" +
 	"\rWalletBalance\x12#\n" +
 	"\rspendable_sat\x18\x01 \x01(\x03R\fspendableSat\x12\x1f\n" +
 	"\vpending_sat\x18\x02 \x01(\x03R\n" +
 	"pendingSat\x12!\n" +
 	"\freserved_sat\x18\x03 \x01(\x03R\vreservedSat\x12,\n" +
 	"\x12anchor_reserve_sat\x18\x04 \x01(\x03R\x10anchorReserveSat\x12!\n" +
-	"\fincoming_sat\x18\x05 \x01(\x03R\vincomingSat\"\x88\x01\n" +
+	"\fincoming_sat\x18\x05 \x01(\x03R\vincomingSat\x12-\n" +
+	"\x13swap_in_waiting_sat\x18\x14 \x01(\x03R\x10swapInWaitingSat\x12$\n" +
+	"\x0eswap_in_reason\x18\x15 \x01(\tR\fswapInReason\"\x88\x01\n" +
 	"\x04Coin\x12\x1a\n" +
 	"\boutpoint\x18\x01 \x01(\tR\boutpoint\x12\x1d\n" +
 	"\n" +
@@ -3314,7 +3483,7 @@ const file_spliced_v1_types_proto_rawDesc = "" +
 	"\x04Hint\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\tR\x06nodeId\x12\x14\n" +
 	"\x05alias\x18\x02 \x01(\tR\x05alias\x12*\n" +
-	"\x06policy\x18\x03 \x01(\v2\x12.spliced.v1.PolicyR\x06policy\"\x96\n" +
+	"\x06policy\x18\x03 \x01(\v2\x12.spliced.v1.PolicyR\x06policy\"\xe6\n" +
 	"\n" +
 	"\aChannel\x12\x14\n" +
 	"\x05alias\x18\x01 \x01(\tR\x05alias\x12\x1d\n" +
@@ -3357,7 +3526,10 @@ const file_spliced_v1_types_proto_rawDesc = "" +
 	"\towed_msat\x18\x1e \x01(\x03R\bowedMsat\x124\n" +
 	"\arouting\x18# \x01(\v2\x1a.spliced.v1.ChannelRoutingR\arouting\x12=\n" +
 	"\x10trampoline_price\x18$ \x01(\v2\x12.spliced.v1.PolicyR\x0ftrampolinePrice\x127\n" +
-	"\bactivity\x18- \x01(\v2\x1b.spliced.v1.ChannelActivityR\bactivity\"\x9b\x02\n" +
+	"\bactivity\x18- \x01(\v2\x1b.spliced.v1.ChannelActivityR\bactivity\x12-\n" +
+	"\x05guard\x182 \x01(\x0e2\x17.spliced.v1.GuardStatusR\x05guard\x12\x1f\n" +
+	"\vreserve_sat\x18< \x01(\x03R\n" +
+	"reserveSat\"\x9b\x02\n" +
 	"\x0eChannelRouting\x12\x16\n" +
 	"\x06public\x18\x01 \x01(\bR\x06public\x12(\n" +
 	"\x10short_channel_id\x18\x02 \x01(\tR\x0eshortChannelId\x12\x1a\n" +
@@ -3404,7 +3576,7 @@ const file_spliced_v1_types_proto_rawDesc = "" +
 	"\tlock_sent\x18\b \x01(\bR\blockSent\x12#\n" +
 	"\rlock_received\x18\t \x01(\bR\flockReceived\x12\x12\n" +
 	"\x04dead\x18\n" +
-	" \x01(\bR\x04dead\"\xb9\x04\n" +
+	" \x01(\bR\x04dead\"\x82\x05\n" +
 	"\aInvoice\x12\x12\n" +
 	"\x04text\x18\x01 \x01(\tR\x04text\x12!\n" +
 	"\fpayment_hash\x18\x02 \x01(\tR\vpaymentHash\x121\n" +
@@ -3420,11 +3592,13 @@ const file_spliced_v1_types_proto_rawDesc = "" +
 	"expires_at\x18\t \x01(\v2\x1a.google.protobuf.TimestampR\texpiresAt\x12#\n" +
 	"\rreversed_msat\x18\n" +
 	" \x01(\x03R\freversedMsat\x12(\n" +
-	"\x10opening_fee_msat\x18\v \x01(\x03R\x0eopeningFeeMsat\x12'\n" +
+	"\x10opening_fee_msat\x18\v \x01(\x03R\x0eopeningFeeMsat\x12*\n" +
+	"\x11fallback_fee_msat\x18\x14 \x01(\x03R\x0ffallbackFeeMsat\x12'\n" +
 	"\x0fidempotency_key\x18\f \x01(\tR\x0eidempotencyKey\x12\x1f\n" +
 	"\vexternal_id\x18\r \x01(\tR\n" +
 	"externalId\x123\n" +
-	"\apaid_at\x18\x0e \x01(\v2\x1a.google.protobuf.TimestampR\x06paidAt\"\x93\x03\n" +
+	"\apaid_at\x18\x0e \x01(\v2\x1a.google.protobuf.TimestampR\x06paidAt\x12\x1b\n" +
+	"\tkey_owner\x18\x1e \x01(\tR\bkeyOwner\"\xd7\x03\n" +
 	"\aPayment\x12'\n" +
 	"\x0fidempotency_key\x18\x01 \x01(\tR\x0eidempotencyKey\x12!\n" +
 	"\fpayment_hash\x18\x02 \x01(\tR\vpaymentHash\x12\x17\n" +
@@ -3439,7 +3613,9 @@ const file_spliced_v1_types_proto_rawDesc = "" +
 	"\n" +
 	"created_at\x18\n" +
 	" \x01(\v2\x1a.google.protobuf.TimestampR\tcreatedAt\x12\x14\n" +
-	"\x05parts\x18\v \x01(\x05R\x05parts\"\xe1\x02\n" +
+	"\x05parts\x18\v \x01(\x05R\x05parts\x12%\n" +
+	"\x0edelivered_msat\x18\f \x01(\x03R\rdeliveredMsat\x12\x1b\n" +
+	"\tkey_owner\x18\x1e \x01(\tR\bkeyOwner\"\xfe\x02\n" +
 	"\x06Splice\x12'\n" +
 	"\x0fidempotency_key\x18\x01 \x01(\tR\x0eidempotencyKey\x12\x18\n" +
 	"\achannel\x18\x02 \x01(\tR\achannel\x120\n" +
@@ -3454,7 +3630,8 @@ const file_spliced_v1_types_proto_rawDesc = "" +
 	"created_at\x18\t \x01(\v2\x1a.google.protobuf.TimestampR\tcreatedAt\x12\x1f\n" +
 	"\vinbound_sat\x18\n" +
 	" \x01(\x03R\n" +
-	"inboundSat\"\xee\x03\n" +
+	"inboundSat\x12\x1b\n" +
+	"\tkey_owner\x18\x1e \x01(\tR\bkeyOwner\"\xee\x03\n" +
 	"\n" +
 	"Settlement\x12#\n" +
 	"\rsettlement_id\x18\x01 \x01(\x04R\fsettlementId\x124\n" +
@@ -3533,7 +3710,13 @@ const file_spliced_v1_types_proto_rawDesc = "" +
 	"\x13CHANNEL_STATUS_OPEN\x10\x02\x12\x1a\n" +
 	"\x16CHANNEL_STATUS_CLOSING\x10\x03\x12 \n" +
 	"\x1cCHANNEL_STATUS_FORCE_CLOSING\x10\x04\x12\x19\n" +
-	"\x15CHANNEL_STATUS_CLOSED\x10\x05*\x8a\x02\n" +
+	"\x15CHANNEL_STATUS_CLOSED\x10\x05*\xa2\x01\n" +
+	"\vGuardStatus\x12\x1c\n" +
+	"\x18GUARD_STATUS_UNSPECIFIED\x10\x00\x12\x1c\n" +
+	"\x18GUARD_STATUS_AWAITS_PEER\x10\x01\x12\x1e\n" +
+	"\x1aGUARD_STATUS_AWAITS_SPLICE\x10\x02\x12\x1d\n" +
+	"\x19GUARD_STATUS_AWAITS_TOWER\x10\x03\x12\x18\n" +
+	"\x14GUARD_STATUS_GUARDED\x10\x04*\x8a\x02\n" +
 	"\rInvoiceStatus\x12\x1e\n" +
 	"\x1aINVOICE_STATUS_UNSPECIFIED\x10\x00\x12\x17\n" +
 	"\x13INVOICE_STATUS_OPEN\x10\x01\x12\x17\n" +
@@ -3549,12 +3732,13 @@ const file_spliced_v1_types_proto_rawDesc = "" +
 	"\x16PAYMENT_STATUS_PENDING\x10\x01\x12\x1c\n" +
 	"\x18PAYMENT_STATUS_SUCCEEDED\x10\x02\x12\x19\n" +
 	"\x15PAYMENT_STATUS_FAILED\x10\x03\x12\x1a\n" +
-	"\x16PAYMENT_STATUS_UNKNOWN\x10\x04*T\n" +
+	"\x16PAYMENT_STATUS_UNKNOWN\x10\x04*p\n" +
 	"\n" +
 	"SpliceMode\x12\x1b\n" +
 	"\x17SPLICE_MODE_UNSPECIFIED\x10\x00\x12\x13\n" +
 	"\x0fSPLICE_MODE_NOW\x10\x01\x12\x14\n" +
-	"\x10SPLICE_MODE_JOIN\x10\x02*\xed\x01\n" +
+	"\x10SPLICE_MODE_JOIN\x10\x02\x12\x1a\n" +
+	"\x16SPLICE_MODE_SETTLEMENT\x10\x03*\xed\x01\n" +
 	"\fSpliceStatus\x12\x1d\n" +
 	"\x19SPLICE_STATUS_UNSPECIFIED\x10\x00\x12\x18\n" +
 	"\x14SPLICE_STATUS_QUEUED\x10\x01\x12\x1d\n" +
@@ -3573,7 +3757,7 @@ const file_spliced_v1_types_proto_rawDesc = "" +
 	"\x1bSETTLEMENT_STATUS_BROADCAST\x10\x05\x12\x1c\n" +
 	"\x18SETTLEMENT_STATUS_LOCKED\x10\x06\x12\x1f\n" +
 	"\x1bSETTLEMENT_STATUS_ABANDONED\x10\a\x12\x1d\n" +
-	"\x19SETTLEMENT_STATUS_UNKNOWN\x10\b*\xa3\x01\n" +
+	"\x19SETTLEMENT_STATUS_UNKNOWN\x10\b*\xbc\x01\n" +
 	"\n" +
 	"WakeReason\x12\x1b\n" +
 	"\x17WAKE_REASON_UNSPECIFIED\x10\x00\x12\x17\n" +
@@ -3581,7 +3765,8 @@ const file_spliced_v1_types_proto_rawDesc = "" +
 	"\x10WAKE_REASON_HTLC\x10\x02\x12\x1a\n" +
 	"\x16WAKE_REASON_SETTLEMENT\x10\x03\x12\x16\n" +
 	"\x12WAKE_REASON_SPLICE\x10\x04\x12\x15\n" +
-	"\x11WAKE_REASON_CLOSE\x10\x05B7Z5harborlane.example/spliced/proto/spliced/v1;splicedv1b\x06proto3"
+	"\x11WAKE_REASON_CLOSE\x10\x05\x12\x17\n" +
+	"\x13WAKE_REASON_REQUEST\x10\x06B7Z5harborlane.example/spliced/proto/spliced/v1;splicedv1b\x06proto3"
 
 var (
 	file_spliced_v1_types_proto_rawDescOnce sync.Once
@@ -3595,95 +3780,97 @@ func file_spliced_v1_types_proto_rawDescGZIP() []byte {
 	return file_spliced_v1_types_proto_rawDescData
 }
 
-var file_spliced_v1_types_proto_enumTypes = make([]protoimpl.EnumInfo, 7)
+var file_spliced_v1_types_proto_enumTypes = make([]protoimpl.EnumInfo, 8)
 var file_spliced_v1_types_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
 var file_spliced_v1_types_proto_goTypes = []any{
 	(ChannelStatus)(0),            // 0: spliced.v1.ChannelStatus
-	(InvoiceStatus)(0),            // 1: spliced.v1.InvoiceStatus
-	(PaymentStatus)(0),            // 2: spliced.v1.PaymentStatus
-	(SpliceMode)(0),               // 3: spliced.v1.SpliceMode
-	(SpliceStatus)(0),             // 4: spliced.v1.SpliceStatus
-	(SettlementStatus)(0),         // 5: spliced.v1.SettlementStatus
-	(WakeReason)(0),               // 6: spliced.v1.WakeReason
-	(*Error)(nil),                 // 7: spliced.v1.Error
-	(*ChannelBalance)(nil),        // 8: spliced.v1.ChannelBalance
-	(*WalletBalance)(nil),         // 9: spliced.v1.WalletBalance
-	(*Coin)(nil),                  // 10: spliced.v1.Coin
-	(*Transaction)(nil),           // 11: spliced.v1.Transaction
-	(*Deposit)(nil),               // 12: spliced.v1.Deposit
-	(*Peer)(nil),                  // 13: spliced.v1.Peer
-	(*Policy)(nil),                // 14: spliced.v1.Policy
-	(*Hint)(nil),                  // 15: spliced.v1.Hint
-	(*Channel)(nil),               // 16: spliced.v1.Channel
-	(*ChannelRouting)(nil),        // 17: spliced.v1.ChannelRouting
-	(*Rebalance)(nil),             // 18: spliced.v1.Rebalance
-	(*Announced)(nil),             // 19: spliced.v1.Announced
-	(*SpliceRequest)(nil),         // 20: spliced.v1.SpliceRequest
-	(*Candidate)(nil),             // 21: spliced.v1.Candidate
-	(*Invoice)(nil),               // 22: spliced.v1.Invoice
-	(*Payment)(nil),               // 23: spliced.v1.Payment
-	(*Splice)(nil),                // 24: spliced.v1.Splice
-	(*Settlement)(nil),            // 25: spliced.v1.Settlement
-	(*Member)(nil),                // 26: spliced.v1.Member
-	(*SettlementTransaction)(nil), // 27: spliced.v1.SettlementTransaction
-	(*Event)(nil),                 // 28: spliced.v1.Event
-	(*Resized)(nil),               // 29: spliced.v1.Resized
-	(*Shortfall)(nil),             // 30: spliced.v1.Shortfall
-	(*Wake)(nil),                  // 31: spliced.v1.Wake
-	(*durationpb.Duration)(nil),   // 32: google.protobuf.Duration
-	(*timestamppb.Timestamp)(nil), // 33: google.protobuf.Timestamp
-	(*ChannelActivity)(nil),       // 34: spliced.v1.ChannelActivity
+	(GuardStatus)(0),              // 1: spliced.v1.GuardStatus
+	(InvoiceStatus)(0),            // 2: spliced.v1.InvoiceStatus
+	(PaymentStatus)(0),            // 3: spliced.v1.PaymentStatus
+	(SpliceMode)(0),               // 4: spliced.v1.SpliceMode
+	(SpliceStatus)(0),             // 5: spliced.v1.SpliceStatus
+	(SettlementStatus)(0),         // 6: spliced.v1.SettlementStatus
+	(WakeReason)(0),               // 7: spliced.v1.WakeReason
+	(*Error)(nil),                 // 8: spliced.v1.Error
+	(*ChannelBalance)(nil),        // 9: spliced.v1.ChannelBalance
+	(*WalletBalance)(nil),         // 10: spliced.v1.WalletBalance
+	(*Coin)(nil),                  // 11: spliced.v1.Coin
+	(*Transaction)(nil),           // 12: spliced.v1.Transaction
+	(*Deposit)(nil),               // 13: spliced.v1.Deposit
+	(*Peer)(nil),                  // 14: spliced.v1.Peer
+	(*Policy)(nil),                // 15: spliced.v1.Policy
+	(*Hint)(nil),                  // 16: spliced.v1.Hint
+	(*Channel)(nil),               // 17: spliced.v1.Channel
+	(*ChannelRouting)(nil),        // 18: spliced.v1.ChannelRouting
+	(*Rebalance)(nil),             // 19: spliced.v1.Rebalance
+	(*Announced)(nil),             // 20: spliced.v1.Announced
+	(*SpliceRequest)(nil),         // 21: spliced.v1.SpliceRequest
+	(*Candidate)(nil),             // 22: spliced.v1.Candidate
+	(*Invoice)(nil),               // 23: spliced.v1.Invoice
+	(*Payment)(nil),               // 24: spliced.v1.Payment
+	(*Splice)(nil),                // 25: spliced.v1.Splice
+	(*Settlement)(nil),            // 26: spliced.v1.Settlement
+	(*Member)(nil),                // 27: spliced.v1.Member
+	(*SettlementTransaction)(nil), // 28: spliced.v1.SettlementTransaction
+	(*Event)(nil),                 // 29: spliced.v1.Event
+	(*Resized)(nil),               // 30: spliced.v1.Resized
+	(*Shortfall)(nil),             // 31: spliced.v1.Shortfall
+	(*Wake)(nil),                  // 32: spliced.v1.Wake
+	(*durationpb.Duration)(nil),   // 33: google.protobuf.Duration
+	(*timestamppb.Timestamp)(nil), // 34: google.protobuf.Timestamp
+	(*ChannelActivity)(nil),       // 35: spliced.v1.ChannelActivity
 }
 var file_spliced_v1_types_proto_depIdxs = []int32{
-	32, // 0: spliced.v1.Error.refused_ago:type_name -> google.protobuf.Duration
-	33, // 1: spliced.v1.Transaction.confirmed_at:type_name -> google.protobuf.Timestamp
-	14, // 2: spliced.v1.Hint.policy:type_name -> spliced.v1.Policy
+	33, // 0: spliced.v1.Error.refused_ago:type_name -> google.protobuf.Duration
+	34, // 1: spliced.v1.Transaction.confirmed_at:type_name -> google.protobuf.Timestamp
+	15, // 2: spliced.v1.Hint.policy:type_name -> spliced.v1.Policy
 	0,  // 3: spliced.v1.Channel.status:type_name -> spliced.v1.ChannelStatus
-	21, // 4: spliced.v1.Channel.candidates:type_name -> spliced.v1.Candidate
-	15, // 5: spliced.v1.Channel.hint:type_name -> spliced.v1.Hint
-	33, // 6: spliced.v1.Channel.next_settlement_at:type_name -> google.protobuf.Timestamp
-	17, // 7: spliced.v1.Channel.routing:type_name -> spliced.v1.ChannelRouting
-	14, // 8: spliced.v1.Channel.trampoline_price:type_name -> spliced.v1.Policy
-	34, // 9: spliced.v1.Channel.activity:type_name -> spliced.v1.ChannelActivity
-	14, // 10: spliced.v1.ChannelRouting.policy:type_name -> spliced.v1.Policy
-	14, // 11: spliced.v1.ChannelRouting.chosen_policy:type_name -> spliced.v1.Policy
-	33, // 12: spliced.v1.ChannelRouting.policy_changes_at:type_name -> google.protobuf.Timestamp
-	14, // 13: spliced.v1.Announced.policy:type_name -> spliced.v1.Policy
-	4,  // 14: spliced.v1.SpliceRequest.status:type_name -> spliced.v1.SpliceStatus
-	33, // 15: spliced.v1.SpliceRequest.received_at:type_name -> google.protobuf.Timestamp
-	1,  // 16: spliced.v1.Invoice.status:type_name -> spliced.v1.InvoiceStatus
-	33, // 17: spliced.v1.Invoice.created_at:type_name -> google.protobuf.Timestamp
-	33, // 18: spliced.v1.Invoice.expires_at:type_name -> google.protobuf.Timestamp
-	33, // 19: spliced.v1.Invoice.paid_at:type_name -> google.protobuf.Timestamp
-	2,  // 20: spliced.v1.Payment.status:type_name -> spliced.v1.PaymentStatus
-	7,  // 21: spliced.v1.Payment.failure:type_name -> spliced.v1.Error
-	33, // 22: spliced.v1.Payment.created_at:type_name -> google.protobuf.Timestamp
-	4,  // 23: spliced.v1.Splice.status:type_name -> spliced.v1.SpliceStatus
-	33, // 24: spliced.v1.Splice.created_at:type_name -> google.protobuf.Timestamp
-	5,  // 25: spliced.v1.Settlement.status:type_name -> spliced.v1.SettlementStatus
-	26, // 26: spliced.v1.Settlement.members:type_name -> spliced.v1.Member
-	27, // 27: spliced.v1.Settlement.transactions:type_name -> spliced.v1.SettlementTransaction
-	33, // 28: spliced.v1.Settlement.created_at:type_name -> google.protobuf.Timestamp
-	33, // 29: spliced.v1.SettlementTransaction.released_at:type_name -> google.protobuf.Timestamp
-	33, // 30: spliced.v1.Event.at:type_name -> google.protobuf.Timestamp
-	16, // 31: spliced.v1.Event.channel:type_name -> spliced.v1.Channel
-	24, // 32: spliced.v1.Event.splice:type_name -> spliced.v1.Splice
-	25, // 33: spliced.v1.Event.settlement:type_name -> spliced.v1.Settlement
-	22, // 34: spliced.v1.Event.invoice:type_name -> spliced.v1.Invoice
-	23, // 35: spliced.v1.Event.payment:type_name -> spliced.v1.Payment
-	29, // 36: spliced.v1.Event.resized:type_name -> spliced.v1.Resized
-	31, // 37: spliced.v1.Event.wake:type_name -> spliced.v1.Wake
-	12, // 38: spliced.v1.Event.deposit:type_name -> spliced.v1.Deposit
-	30, // 39: spliced.v1.Event.shortfall:type_name -> spliced.v1.Shortfall
-	19, // 40: spliced.v1.Event.announced:type_name -> spliced.v1.Announced
-	18, // 41: spliced.v1.Event.rebalance:type_name -> spliced.v1.Rebalance
-	33, // 42: spliced.v1.Wake.until:type_name -> google.protobuf.Timestamp
-	6,  // 43: spliced.v1.Wake.reason:type_name -> spliced.v1.WakeReason
-	44, // [44:44] is the sub-list for method output_type
-	44, // [44:44] is the sub-list for method input_type
-	44, // [44:44] is the sub-list for extension type_name
-	44, // [44:44] is the sub-list for extension extendee
-	0,  // [0:44] is the sub-list for field type_name
+	22, // 4: spliced.v1.Channel.candidates:type_name -> spliced.v1.Candidate
+	16, // 5: spliced.v1.Channel.hint:type_name -> spliced.v1.Hint
+	34, // 6: spliced.v1.Channel.next_settlement_at:type_name -> google.protobuf.Timestamp
+	18, // 7: spliced.v1.Channel.routing:type_name -> spliced.v1.ChannelRouting
+	15, // 8: spliced.v1.Channel.trampoline_price:type_name -> spliced.v1.Policy
+	35, // 9: spliced.v1.Channel.activity:type_name -> spliced.v1.ChannelActivity
+	1,  // 10: spliced.v1.Channel.guard:type_name -> spliced.v1.GuardStatus
+	15, // 11: spliced.v1.ChannelRouting.policy:type_name -> spliced.v1.Policy
+	15, // 12: spliced.v1.ChannelRouting.chosen_policy:type_name -> spliced.v1.Policy
+	34, // 13: spliced.v1.ChannelRouting.policy_changes_at:type_name -> google.protobuf.Timestamp
+	15, // 14: spliced.v1.Announced.policy:type_name -> spliced.v1.Policy
+	5,  // 15: spliced.v1.SpliceRequest.status:type_name -> spliced.v1.SpliceStatus
+	34, // 16: spliced.v1.SpliceRequest.received_at:type_name -> google.protobuf.Timestamp
+	2,  // 17: spliced.v1.Invoice.status:type_name -> spliced.v1.InvoiceStatus
+	34, // 18: spliced.v1.Invoice.created_at:type_name -> google.protobuf.Timestamp
+	34, // 19: spliced.v1.Invoice.expires_at:type_name -> google.protobuf.Timestamp
+	34, // 20: spliced.v1.Invoice.paid_at:type_name -> google.protobuf.Timestamp
+	3,  // 21: spliced.v1.Payment.status:type_name -> spliced.v1.PaymentStatus
+	8,  // 22: spliced.v1.Payment.failure:type_name -> spliced.v1.Error
+	34, // 23: spliced.v1.Payment.created_at:type_name -> google.protobuf.Timestamp
+	5,  // 24: spliced.v1.Splice.status:type_name -> spliced.v1.SpliceStatus
+	34, // 25: spliced.v1.Splice.created_at:type_name -> google.protobuf.Timestamp
+	6,  // 26: spliced.v1.Settlement.status:type_name -> spliced.v1.SettlementStatus
+	27, // 27: spliced.v1.Settlement.members:type_name -> spliced.v1.Member
+	28, // 28: spliced.v1.Settlement.transactions:type_name -> spliced.v1.SettlementTransaction
+	34, // 29: spliced.v1.Settlement.created_at:type_name -> google.protobuf.Timestamp
+	34, // 30: spliced.v1.SettlementTransaction.released_at:type_name -> google.protobuf.Timestamp
+	34, // 31: spliced.v1.Event.at:type_name -> google.protobuf.Timestamp
+	17, // 32: spliced.v1.Event.channel:type_name -> spliced.v1.Channel
+	25, // 33: spliced.v1.Event.splice:type_name -> spliced.v1.Splice
+	26, // 34: spliced.v1.Event.settlement:type_name -> spliced.v1.Settlement
+	23, // 35: spliced.v1.Event.invoice:type_name -> spliced.v1.Invoice
+	24, // 36: spliced.v1.Event.payment:type_name -> spliced.v1.Payment
+	30, // 37: spliced.v1.Event.resized:type_name -> spliced.v1.Resized
+	32, // 38: spliced.v1.Event.wake:type_name -> spliced.v1.Wake
+	13, // 39: spliced.v1.Event.deposit:type_name -> spliced.v1.Deposit
+	31, // 40: spliced.v1.Event.shortfall:type_name -> spliced.v1.Shortfall
+	20, // 41: spliced.v1.Event.announced:type_name -> spliced.v1.Announced
+	19, // 42: spliced.v1.Event.rebalance:type_name -> spliced.v1.Rebalance
+	34, // 43: spliced.v1.Wake.until:type_name -> google.protobuf.Timestamp
+	7,  // 44: spliced.v1.Wake.reason:type_name -> spliced.v1.WakeReason
+	45, // [45:45] is the sub-list for method output_type
+	45, // [45:45] is the sub-list for method input_type
+	45, // [45:45] is the sub-list for extension type_name
+	45, // [45:45] is the sub-list for extension extendee
+	0,  // [0:45] is the sub-list for field type_name
 }
 
 func init() { file_spliced_v1_types_proto_init() }
@@ -3710,7 +3897,7 @@ func file_spliced_v1_types_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_spliced_v1_types_proto_rawDesc), len(file_spliced_v1_types_proto_rawDesc)),
-			NumEnums:      7,
+			NumEnums:      8,
 			NumMessages:   25,
 			NumExtensions: 0,
 			NumServices:   0,

@@ -7,17 +7,23 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 	"syscall"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"google.golang.org/protobuf/encoding/protojson"
 	"google.golang.org/protobuf/proto"
 
 	"harborlane.example/spliced/internal/app/config"
+	"harborlane.example/spliced/internal/cluster/replica"
+	"harborlane.example/spliced/internal/contract/op"
+	"harborlane.example/spliced/internal/lab/tier"
 	pb "harborlane.example/spliced/proto/spliced/v1"
 )
 
@@ -35,7 +41,7 @@ func Main(m *testing.M, program func()) {
 		panic(err)
 	}
 	defer os.RemoveAll(state)
-	m.Run()
+	tier.Main(m)
 }
 
 // Machine is one directory, and the process that runs it.
@@ -63,15 +69,24 @@ func (m *Machine) command(args ...string) *exec.Cmd {
 // StateDir is the state directory of the host that the World's machines run on.
 func (w *World) StateDir() string { return filepath.Join(w.Root, "host-state") }
 
-// MarkPath returns the file of the machine's freshness mark.
-func (m *Machine) MarkPath() string {
+func (m *Machine) replicaConfig() *replica.Config {
 	dir := config.Dir(m.Dir)
 	cfg, err := dir.Config()
 	require.NoError(m, err)
 	seed, err := dir.Seed()
 	require.NoError(m, err)
 	cfg.StateDir = cmp.Or(cfg.StateDir, filepath.Join(m.StateDir(), "spliced"))
-	return new(dir.Replica(cfg, seed)).MarkPath()
+	return new(dir.Replica(cfg, seed))
+}
+
+// MarkPath returns the file of the machine's freshness mark.
+func (m *Machine) MarkPath() string { return m.replicaConfig().MarkPath() }
+
+// Reboot drops what a stopped machine has left in its host's memory.
+func (m *Machine) Reboot() {
+	if path, err := m.replicaConfig().LastWordPath(); err == nil {
+		require.NoError(m, os.RemoveAll(path))
+	}
 }
 
 // LoseMark makes the machine's next start one on a new host.
@@ -95,6 +110,8 @@ func (m *Machine) Launch() {
 		m.process.Args = append([]string{"sh", "-c", `ulimit -n "$0" && exec "$@"`, strconv.Itoa(m.Files)}, m.process.Args...)
 	}
 	m.process.Stderr = cmp.Or(m.Output, log)
+	// A machine survives a panic, so nothing else would show one.
+	m.Cleanup(func() { assert.NotRegexp(m, "a step has panicked.*|has caused a panic.*", m.Logged()) })
 	require.NoError(m, errors.Join(m.process.Start(), log.Close()))
 }
 
@@ -137,6 +154,13 @@ func (m *Machine) Kill() {
 	require.Error(m, m.process.Wait())
 }
 
+// AwaitFailure waits until the process has ended by itself, with the status of an error.
+func (m *Machine) AwaitFailure() {
+	hung := time.AfterFunc(Patience, func() { _ = m.process.Process.Kill() })
+	defer hung.Stop()
+	require.EqualError(m, m.process.Wait(), "exit status 1")
+}
+
 func (m *Machine) cleanUp() {
 	var ended *os.ProcessState
 	if m.process != nil {
@@ -156,6 +180,32 @@ type Result struct {
 
 // Background begins a command, and returns the wait for it.
 func (m *Machine) Background(args ...string) func() Result {
+	wait := m.begin(args)
+	return func() Result {
+		r := wait()
+		for deadline := time.Now().Add(Patience); m.overtaken(args, r) && time.Now().Before(deadline); {
+			m.Logf("the history ended under `spliced %s`, which is given again", strings.Join(args, " "))
+			r = m.begin(args)()
+		}
+		return r
+	}
+}
+
+// overtaken reports whether a command made its own key, and was refused because the history ended between its two calls.
+// A test knows what the command cannot: nothing here delivers a call twice, so the command has done nothing.
+// Only a restore or an override may end a history, so the refusal stands if the node's logs show neither.
+func (m *Machine) overtaken(args []string, r Result) bool {
+	if slices.Contains(args, "--key") || !strings.Contains(r.Stderr, op.ErrHistoryEnded.Message) {
+		return false
+	}
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return slices.ContainsFunc(m.machines, func(other *Machine) bool { return other.ID == m.ID && lostRecords.MatchString(other.Logged()) })
+}
+
+var lostRecords = regexp.MustCompile("overridden the restart rule|data directory (is a |is )?stale|has been moved or restored")
+
+func (m *Machine) begin(args []string) func() Result {
 	var stdout, stderr bytes.Buffer
 	c := m.command(args...)
 	if c.Stdout, c.Stderr = &stdout, &stderr; m.Output != nil {

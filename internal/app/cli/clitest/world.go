@@ -11,6 +11,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -21,6 +22,7 @@ import (
 
 	"harborlane.example/spliced/internal/chain"
 	"harborlane.example/spliced/internal/chain/consensus"
+	"harborlane.example/spliced/internal/keeper/shipping"
 	"harborlane.example/spliced/internal/lab/proc"
 	"harborlane.example/spliced/internal/lab/simchain"
 	pb "harborlane.example/spliced/proto/spliced/v1"
@@ -51,6 +53,9 @@ type World struct {
 	Release string
 	miner   Miner
 	rpc     *chain.RPC
+
+	mu       sync.Mutex
+	machines []*Machine
 }
 
 type simMiner struct{ chain *simchain.Chain }
@@ -124,7 +129,13 @@ func (w *World) InitNode(name string, machines int, flags ...string) []*Machine 
 		Dirs   []string
 	}
 	parent := &Machine{World: w, Dir: filepath.Join(w.Root, name), Program: w.Release}
-	require.NoError(w, json.Unmarshal([]byte(parent.Text(append(args, flags...)...)), &made))
+	var r Result
+	w.Until("the old device has sealed", func() bool { // A restore from a vault waits only 3 s for that.
+		r = parent.Try(append(args, flags...)...)
+		return !slices.Contains(flags, "--from-vault") || !AwaitsSeal(r.Stderr)
+	})
+	require.Zero(w, r.Status, "spliced init %s: %s", strings.Join(flags, " "), r.Stderr)
+	require.NoError(w, json.Unmarshal([]byte(r.Stdout), &made))
 	var all []*Machine
 	for _, dir := range made.Dirs {
 		all = append(all, w.Machine(dir, made.NodeID))
@@ -132,10 +143,18 @@ func (w *World) InitNode(name string, machines int, flags ...string) []*Machine 
 	return all
 }
 
+// AwaitsSeal reports whether a restore from a vault was refused only because the old device was still writing.
+func AwaitsSeal(refusal string) bool {
+	return strings.Contains(refusal, "was not sealed") || strings.Contains(refusal, shipping.ErrMoved.Error())
+}
+
 // Machine takes charge of a directory of the given node.
 func (w *World) Machine(dir, nodeID string) *Machine {
 	m := &Machine{World: w, Dir: dir, ID: nodeID, Program: w.Release}
 	w.Cleanup(m.cleanUp)
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.machines = append(w.machines, m)
 	return m
 }
 

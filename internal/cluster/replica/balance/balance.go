@@ -46,15 +46,20 @@ func (c Crowd) Full() bool { return c.Most > 0 && c.Open >= c.Most-c.Most/100 }
 type Condition struct {
 	Crowd
 	Verdict
-	// Busy and Loading are as in its Vitals.
-	Busy    float64
-	Loading bool
+	// Busy, Use and Loading are as in its Vitals.
+	Busy, Use float64
+	Loading   bool
 	// Shaken is the adviser's own finding, that the machine's peers have just lost their links.
 	Shaken bool
+	// Congested is its finding too. A move then only adds to the queues, so the cluster is not evened out.
+	Congested bool
 }
 
 // HasRoom reports whether the machine could take more work.
-func (c Condition) HasRoom() bool { return c.Slow == "" && c.Busy < roomyBusy }
+func (c Condition) HasRoom() bool { return c.Slow == "" && !c.loaded() }
+
+// loaded asks both figures, because Busy includes the time for which Steps give way to other work. A zero Use is unknown.
+func (c Condition) loaded() bool { return c.Busy >= roomyBusy && (c.Use == 0 || c.Use >= roomyUse) }
 
 // Adviser returns the machine that should run Plan: the first that is present, and not slow if any is not.
 func Adviser(standings []Standing, conditions []Condition) int {
@@ -75,6 +80,8 @@ type machine struct {
 	shards             int // among its leads
 	// gained counts the leads that it has been wished in this round.
 	gained int
+	// catchingUp says that some group's leader finds it behind.
+	catchingUp bool
 	// mates counts the groups that it shares, or has been wished to, by machine.
 	mates map[int]int
 }
@@ -117,17 +124,25 @@ func (p *planner) plan(standings []Standing, groups []core.Status, conditions []
 	for _, g := range slices.Clone(p.groups) {
 		p.place(g)
 	}
-	for p.levelReplicas() {
+	congested := slices.ContainsFunc(conditions, func(c Condition) bool { return c.Congested })
+	for !congested && p.levelReplicas() {
 	}
 	for _, from := range p.slowest() {
 		p.relieve(from)
 	}
-	for range p.batch {
-		for _, from := range p.byLeads() {
-			p.shedLead(from)
+	for _, from := range p.byLeads() {
+		if !congested {
+			p.spare(from)
 		}
 	}
-	if len(p.wishes) == 0 && len(p.groups) == len(groups) && !p.makeRoom() {
+	for range p.batch {
+		for _, from := range p.byLeads() {
+			if m := p.machines[from]; !congested || m.Standing != Ready || m.Full() {
+				p.shedLead(from)
+			}
+		}
+	}
+	if len(p.wishes) == 0 && len(p.groups) == len(groups) && !p.makeRoom() && !congested {
 		p.spreadHeirs()
 	}
 	return p.wishes
@@ -143,6 +158,11 @@ func (p *planner) count(g core.Status) {
 	}
 	if g.Leader == core.Nobody {
 		return
+	}
+	if !slices.Contains(g.Behind, g.Leader) { // Otherwise nothing is known.
+		for _, behind := range g.Behind {
+			p.machines[behind].catchingUp = p.machines[behind].catchingUp || g.Membership.Voters.Has(behind)
+		}
 	}
 	p.machines[g.Leader].leads += oneIf(!g.Empty)
 	p.machines[g.Leader].load += g.Load

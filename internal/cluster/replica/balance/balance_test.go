@@ -9,7 +9,7 @@ import (
 
 	"harborlane.example/spliced/internal/cluster/replica/balance"
 	"harborlane.example/spliced/internal/cluster/replica/core"
-	"harborlane.example/spliced/internal/groups/group"
+	"harborlane.example/spliced/internal/contract/group"
 )
 
 // cluster grants every wish at once.
@@ -40,7 +40,7 @@ func newCluster(t *testing.T, machines, groups int) *cluster {
 	for g := range groups {
 		id := core.GroupID{Index: group.Index(g)}
 		membership := core.FirstMembership(id, machines)
-		home := membership.Home(id, machines)
+		home := core.Home(membership, id, machines)
 		c.groups = append(c.groups, core.Status{ID: id, Membership: membership, Home: home, Leader: home})
 	}
 	return c
@@ -250,4 +250,6 @@ func TestAMachineGetsItsLeadsBackOneAtATime(t *testing.T) {
 	require.Len(t, new(balance.Placement).Plan(c.standings, c.groups, conditions...), 1)
 	conditions[0].Loading = true
 	require.Empty(t, new(balance.Placement).Plan(c.standings, c.groups, conditions...))
+	conditions[0].Loading, c.groups[7].Behind = false, []int{0}
+	require.Empty(t, new(balance.Placement).Plan(c.standings, c.groups, conditions...), "it is still copying a group")
 }

@@ -5,7 +5,7 @@ import (
 	"slices"
 
 	"harborlane.example/spliced/internal/cluster/replica/core"
-	"harborlane.example/spliced/internal/groups/group"
+	"harborlane.example/spliced/internal/contract/group"
 )
 
 const (
@@ -18,8 +18,9 @@ const (
 	// have twice the room. A starved machine takes over a second for each batch.
 	relievedOf = 4
 	reliefs    = 4
-	// An heir has room for more work while it is under roomyBusy.
+	// An heir has room for more work while it is under roomyBusy or roomyUse.
 	roomyBusy = fullBusy * 0.8
+	roomyUse  = 0.87
 )
 
 // pinned is for the control group, whose settlements have to regroup when its leader changes.
@@ -95,13 +96,34 @@ func (p *planner) relieve(from int) {
 	for given := range 2 * reliefs * p.batch {
 		best, ok := p.bestMove(from, func(g core.Status, to int) gain {
 			slow, heir := p.machines[from], p.machines[to]
-			if heir.Busy >= roomyBusy && (slow.Slow != CPU || heir.Busy >= slow.Busy) || given >= reliefs*p.batch && heir.Busy >= roomyBusy/2 {
+			if heir.loaded() && (slow.Slow != CPU || heir.Busy >= slow.Busy) || given >= reliefs*p.batch && heir.Busy >= roomyBusy/2 {
 				return gain{}
 			}
 			if heir.Wary { // It has passed every test since, and must not leave the others all the work.
 				heir.Handicap = min(heir.Handicap, 50)
 			}
 			return gain{1, -heir.weigh(100 * (heir.leads + 1)), g.Load}
+		})
+		if !ok {
+			return
+		}
+		p.moveLead(best)
+	}
+}
+
+// spare takes leads from a machine that has no room to those that were slow lately, whose probation would otherwise
+// have the hub refuse payments while their cores are idle.
+func (p *planner) spare(from int) {
+	if m := p.machines[from]; m.Slow != "" || m.HasRoom() {
+		return
+	}
+	for range reliefs * p.batch {
+		best, ok := p.bestMove(from, func(g core.Status, to int) gain {
+			heir := p.machines[to]
+			if pinned(g) || !heir.Wary || !heir.HasRoom() || heir.leads+2 > p.machines[from].leads {
+				return gain{}
+			}
+			return gain{1, -heir.leads, g.Load}
 		})
 		if !ok {
 			return
@@ -128,8 +150,9 @@ func (p *planner) shedLead(from int) {
 			homeward = -1
 		}
 		worth := leadGain(p.machines[from], p.machines[to], g.Load, homeward)
-		// A machine takes one lead at a time, so that it has loaded each before the next.
-		occupied := p.machines[to].Loading || p.machines[to].gained >= p.batch
+		// A machine takes one lead at a time, so that it has loaded each before the next. It takes none while it copies
+		// other groups, which fills its links and its disk.
+		occupied := p.machines[to].catchingUp || p.machines[to].Loading || p.machines[to].gained >= p.batch
 		if failingOver && !worth.relieves() || occupied && !p.machines[from].Full() {
 			return gain{}
 		}

@@ -19,6 +19,7 @@ type hardware struct {
 	// speed is its processor's, and stall how late that makes an idle timer.
 	speed               float64
 	stall, flush, delay time.Duration
+	backlog             time.Duration
 }
 
 var (
@@ -44,6 +45,8 @@ type ward struct {
 	conditions []balance.Condition
 	// busy is how much a sound machine with an even share is.
 	busy float64
+	// use is what every machine reports of its cores.
+	use float64
 	// moves counts handovers, and slowMoves those for slowness.
 	moves, slowMoves int
 }
@@ -84,7 +87,7 @@ func (w *ward) measure(machine int) balance.Vitals {
 			trips = append(trips, w.noisy(time.Millisecond)+2*(h.delay+theirs.delay)+h.stall+theirs.stall)
 		}
 	}
-	v := balance.Vitals{Flush: w.noisy(h.flush), RoundTrip: balance.LowMedian(trips)}
+	v := balance.Vitals{Flush: w.noisy(h.flush), RoundTrip: balance.LowMedian(trips), Backlog: h.backlog}
 	if share := float64(w.leadsOf(machine)*len(w.hardware)) / float64(len(w.groups)); share > 0 {
 		cost := math.Pow(share, -0.3) / h.speed // Fuller batches are cheaper.
 		v.EventCost = time.Duration(float64(50*time.Microsecond) * cost * (0.8 + 0.4*w.rand.Float64()))
@@ -100,7 +103,7 @@ func (w *ward) run(d time.Duration) {
 		for m := range w.judges {
 			w.vitals[m] = w.measure(m)
 			verdict := w.judges[m].Observe(w.vitals[m], slices.Delete(slices.Clone(told), m, m+1))
-			w.conditions[m] = balance.Condition{Verdict: verdict, Busy: w.vitals[m].Busy}
+			w.conditions[m] = balance.Condition{Verdict: verdict, Busy: w.vitals[m].Busy, Use: w.use, Congested: w.judges[m].Congested()}
 		}
 		for _, wish := range new(balance.Placement).Plan(w.standings, w.groups, w.conditions...) {
 			require.Equal(w.t, core.MoveLead, wish.Kind)
@@ -150,6 +153,23 @@ func TestLeadsLeaveASlowMachineWithinSecondsAndComeBackWarily(t *testing.T) {
 	}
 }
 
+func TestProbationGivesWayToAMachineWithNoRoom(t *testing.T) {
+	w := newWard(t, 0, 3)
+	w.hardware[2] = defects["late link"].hardware
+	w.run(10 * time.Second)
+	w.hardware[2] = sound
+	w.run(10 * time.Second)
+	require.Zero(t, w.leadsOf(2))
+
+	w.standings[0] = balance.Unfit
+	for i := range w.groups {
+		w.groups[i].Leader = 1
+	}
+	w.run(3 * time.Second)
+	require.True(t, w.conditions[2].Wary)
+	require.True(t, w.conditions[1].HasRoom(), "it leads %d groups", w.leadsOf(1))
+}
+
 func TestNothingMovesWhenAllAreSlow(t *testing.T) {
 	for name, defect := range defects {
 		t.Run(name, func(t *testing.T) {
@@ -167,6 +187,30 @@ func TestNothingMovesWhenAllAreSlow(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestNothingMovesWhileTheNetworkIsFull(t *testing.T) {
+	eachWard(t, func(t *testing.T, w *ward, victim int) {
+		for m := range w.hardware {
+			w.hardware[m].backlog = 50 * time.Millisecond
+		}
+		w.run(time.Second)
+		w.hardware[victim].delay, w.moves = 100*time.Millisecond, 0
+		for i, g := range w.groups {
+			if g.Leader != victim && g.Membership.Has(victim) {
+				w.groups[i].Leader = victim
+			}
+		}
+		w.run(time.Minute)
+		require.Zero(t, w.moves)
+
+		for m := range w.hardware {
+			w.hardware[m].backlog = 0
+		}
+		w.run(time.Minute)
+		require.Equal(t, balance.Network, w.conditions[victim].Slow)
+		require.NotZero(t, w.moves)
+	})
 }
 
 func TestNoiseAndLoadMoveNothing(t *testing.T) {
@@ -251,6 +295,13 @@ func TestAFarMachineKeepsItsLeadsIfTheOthersAreFull(t *testing.T) {
 	w.run(time.Minute)
 	require.Equal(t, balance.Network, w.conditions[1].Slow)
 	require.Zero(t, w.moves)
+}
+
+func TestAFarMachineGivesItsLeadsToBusyOnesWithIdleCores(t *testing.T) {
+	w := newWard(t, 0, 3)
+	w.busy, w.use, w.hardware[1] = 0.6, 0.7, defects["late link"].hardware
+	w.run(7 * time.Second)
+	require.Zero(t, w.leadsOf(1))
 }
 
 func TestASlowProcessorKeepsWhatTheOthersHaveNoRoomFor(t *testing.T) {

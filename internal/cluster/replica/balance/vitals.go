@@ -22,6 +22,20 @@ type Vitals struct {
 	RoundTrip time.Duration `cbor:"6,keyasint"`
 	// Loading says that it was loading groups that it has come to lead, which slows everything else.
 	Loading bool `cbor:"7,keyasint,omitzero"`
+	// Backlog is how long its messages waited to leave, on average.
+	Backlog time.Duration `cbor:"8,keyasint,omitzero"`
+	// Use is the part of its cores that the process used.
+	Use float64 `cbor:"9,keyasint,omitzero"`
+}
+
+// Congestion is the Backlog that at least two machines have, beyond their wait for a processor.
+func Congestion(mine Vitals, others []Vitals) time.Duration {
+	if len(others) == 0 {
+		return 0
+	}
+	backlogs := each(append(slices.Clip(others), mine), func(v Vitals) time.Duration { return max(v.Backlog-2*v.Lateness, 0) })
+	slices.Sort(backlogs)
+	return backlogs[len(backlogs)-2]
 }
 
 // Part is what makes a machine slow.

@@ -1,5 +1,10 @@
 package core
 
+import (
+	"harborlane.example/spliced/internal/cluster/replica/core/quorum"
+	"harborlane.example/spliced/internal/cluster/replica/core/terms"
+)
+
 // A machine acts on the newest committed membership that it has heard of, whether from its log or from the
 // stamp on another's packet. So whoever holds a change knows that the one before it is committed, a
 // machine with an old disk is corrected by the first answer that it gets, and one that has lost its
@@ -17,14 +22,14 @@ func (s *raftGroup) note(membership Membership, err error) error {
 
 // membership reads an entry that changes it. Format 4 had other fields in front.
 func (e *entry) membership() (Membership, error) {
-	_, stamp := cutStamp(e.Membership)
-	return decodeMembership(stamp)
+	_, stamp := quorum.CutStamp(e.Membership)
+	return quorum.Decode(stamp)
 }
 
 // restore takes the membership from a stored Change, before the replica does anything.
 func (s *raftGroup) restore(encoded []byte) (err error) {
 	if encoded != nil {
-		err = s.note(decodeMembership(encoded))
+		err = s.note(quorum.Decode(encoded))
 	}
 	s.membership, s.storedEpoch = s.newest, s.newest.Epoch
 	return err
@@ -44,7 +49,7 @@ func (s *raftGroup) adopt() {
 		s.waiver = noWaiver
 	}
 	if !s.trusted || !s.member() { // Another lineage may have joined in between, without asking both others.
-		s.withdrawWord()
+		s.clearIntact()
 	}
 	s.core.countReplicas()
 	s.storeMembership()
@@ -57,7 +62,7 @@ func (s *raftGroup) adopt() {
 	case !wasMember || s.polling != nil:
 		s.poll()
 	case s.state == outside: // It has met the restart rule, and joins with this membership.
-	case !old.leadsTo(s.membership):
+	case !old.LeadsTo(s.membership):
 		s.leave()
 		s.whenFlushed(s.still(func() { s.join(false) }))
 	case s.leadership != nil:
@@ -75,9 +80,9 @@ func (s *raftGroup) storeMembership() {
 }
 
 // erase frees the state of a group that has moved away. The term and the membership stay. So does
-// a state from before an override, which may have the only copy of some records.
+// a state that was outvoted or is from before an override, which may have the only right copy of some records.
 func (s *raftGroup) erase() {
-	if s.erasing || s.replacing || s.log.lastIndex() == 0 || era(s.log.last().Term) < s.membership.era() {
+	if s.erasing || s.replacing || s.data.Outvoted() || s.log.lastIndex() == 0 || terms.Era(s.log.last().Term) < s.membership.Era() {
 		return
 	}
 	s.erasing = true

@@ -14,7 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"harborlane.example/spliced/internal/cluster/store"
-	"harborlane.example/spliced/internal/groups/group"
+	"harborlane.example/spliced/internal/contract/group"
 )
 
 var games = flag.Int("games", 100, "how many seeded games the adversary plays against Raft")
@@ -216,7 +216,7 @@ func (p *player) judge(before Membership, led bool) {
 		p.judgeElection(s)
 	}
 	// What a machine has flushed of its leader's log stays in its own.
-	if s.state != outside && s.log.last().compare(position{Term: s.term, Index: p.kept[s.term]}) < 0 && p.kept[s.term] > 0 {
+	if s.state != outside && s.log.last().Compare(position{Term: s.term, Index: p.kept[s.term]}) < 0 && p.kept[s.term] > 0 {
 		p.t.Fatalf("machine %d has dropped entries of term %d", p.number, s.term)
 	}
 }

@@ -5,8 +5,8 @@ import (
 	"sync"
 	"time"
 
-	"harborlane.example/spliced/internal/curve"
-	"harborlane.example/spliced/internal/groups/group"
+	"harborlane.example/spliced/internal/contract/group"
+	"harborlane.example/spliced/internal/crypto/curve"
 )
 
 // A busy Core does not wait for its Steps. It sends each share away to another thread, and goes on with Raft,
@@ -15,9 +15,9 @@ import (
 // A group is away from the start of its Step until its record is proposed. Nothing but its inbox may be touched
 // meanwhile, so its packets, flushes and ticks are put off. Whatever is rarer first waits for all groups to return.
 
-// gatherTime is how long Steps that have ended wait for those still running, to share a flush with them. Their groups
-// can take no Step meanwhile, so a longer wait leaves threads idle. See journal/near-the-limit.md.
-const gatherTime = 2 * time.Millisecond
+// gatherTime is how long the records of Steps that have ended wait for those still running, to share a flush and a packet
+// with them. See journal/short-shares.md.
+const gatherTime = 4 * time.Millisecond
 
 // errand is a share of Steps, from when it is dealt until their records are proposed.
 type errand struct {
@@ -40,7 +40,7 @@ func (c *Core) newErrand(s share) *errand {
 	} else {
 		e.batch = curve.NewBatchFrom(c.newRand())
 	}
-	yields := c.Yielder != nil && s.weight >= c.cost.within(shareTime/2)
+	yields := c.Yielder != nil && !c.light(s)
 	e.run = sync.OnceValue(func() time.Duration {
 		if e.loads {
 			c.Meter.Loading.Add(1)
@@ -50,6 +50,10 @@ func (c *Core) newErrand(s share) *errand {
 	})
 	for _, g := range s.leaderships {
 		g.beginStep()
+		g.patience = mostTicksAway
+		if e.loads {
+			g.patience = mostTicksLoading
+		}
 	}
 	c.errands = append(c.errands, e)
 	return e
@@ -79,15 +83,13 @@ func (c *Core) running() (n int) {
 	return n
 }
 
-// gathers returns when Steps that have ended will be finished, or the zero time if there are none.
-func (c *Core) gathers() time.Time {
-	switch {
-	case !slices.ContainsFunc(c.errands, func(e *errand) bool { return e.ended }):
-		return time.Time{}
-	case c.running() == 0 || c.now.Sub(c.gathered).Abs() >= gatherTime:
-		return c.now
+// gathersUntil returns when what waits for the network and the disk must leave, if it may wait for Steps that are running.
+// Another leader's records may not, since their acknowledgement has already waited for that leader's Steps.
+func (c *Core) gathersUntil() (end time.Time, gathering bool) {
+	if c.write == nil && c.outbox.empty() || c.write != nil && !c.write.packets.empty() {
+		return time.Time{}, false
 	}
-	return c.gathered.Add(gatherTime)
+	return c.gathered.Add(gatherTime), c.running() > 0 && !c.now.Before(c.gathered) && c.now.Sub(c.gathered) < gatherTime
 }
 
 // recall waits for all Steps, and finishes them.
@@ -131,7 +133,6 @@ func (c *Core) gather() {
 	if done == (tally{}) && !behind {
 		return
 	}
-	c.gathered = c.now
 	if !c.alone() {
 		c.pace.economize(done, hurried)
 	}
@@ -143,15 +144,23 @@ func (c *Core) gather() {
 // comeBack finishes a Step and does all that was put off. It returns how many records the Step made.
 func (g *leadership) comeBack() (records int) {
 	r, putOff := g.replica, g.putOff
+	if g.app == nil { // It failed as it loaded, and saw none of them.
+		for _, event := range g.events {
+			Drop(event)
+		}
+	}
 	g.away, g.events, g.putOff, g.ticksAway = false, slices.Delete(g.events, 0, len(g.events)), nil, 0
 	if r.core.Err() != nil {
 		return 0 // An App may have been told that a key is absent when it could not be read.
 	}
 	before := g.proposed
-	if g.unreadable == nil {
-		g.finishStep()
-	} else {
+	switch {
+	case r.unsound(): // The App may have been told that a key is absent.
+		r.raft.become(following, r.term, Nobody)
+	case g.failure != nil:
 		g.abandonStep()
+	default:
+		g.finishStep()
 	}
 	records = int(g.proposed - before)
 	for _, do := range putOff {
@@ -173,12 +182,12 @@ func (r *replica) whenBack(do func()) {
 }
 
 // mostTicksAway is for how long the other groups go on beside a Step. The Core then waits for it, so that its Host can
-// tell if it hangs.
-const mostTicksAway = 20
+// tell if it hangs. A load gets mostTicksLoading, since one on a crowded survivor can take over a second.
+const mostTicksAway, mostTicksLoading = 20, 100
 
 // tickOrPutOff gives a group one tick at its return, however many it has missed. Its followers hear meanwhile that it is busy.
 func (r *replica) tickOrPutOff() {
-	if r.isAway() && r.leadership.ticksAway == mostTicksAway {
+	if r.isAway() && r.leadership.ticksAway == r.leadership.patience {
 		r.core.recall()
 	}
 	if !r.isAway() {

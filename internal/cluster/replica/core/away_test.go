@@ -43,7 +43,7 @@ func TestStepsOnOtherThreadsLoseNothing(t *testing.T) {
 func TestOtherGroupsGoOnWhileOneIsLoaded(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, 1, 3, 13)
-	w.threaded, w.errandTime = true, 900*time.Millisecond
+	w.threaded, w.errandTime = true, 2*time.Second
 	require.True(t, w.run(time.Minute, w.whole))
 	w.run(10*time.Second, nil)
 
@@ -58,10 +58,15 @@ func TestOtherGroupsGoOnWhileOneIsLoaded(t *testing.T) {
 	}))
 	require.True(t, w.run(time.Second, func() bool { return c.Status()[1].Role == core.Leader }))
 	w.run(600*time.Millisecond, nil)
+	choreDone := false
+	heir.life.Resume(core.Chore(func(*core.Core) { choreDone = true }))
+	w.run(time.Second, nil)
 
 	require.True(t, w.run(100*time.Millisecond, w.call(heir, w.groups[spared.ID.Index], &write{1})))
 	require.Equal(t, loaded, c.Meter.LoadTime.Load(), "the load is still under way")
+	require.False(t, choreDone)
 	require.True(t, w.run(time.Second, w.call(heir, w.groups[1], &write{1})))
+	require.True(t, choreDone)
 	w.run(3*time.Second, nil)
 	require.Equal(t, moved.Term+1, c.Status()[1].Term, "its followers have waited for it")
 }

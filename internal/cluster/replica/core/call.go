@@ -4,9 +4,9 @@ import (
 	"cmp"
 	"slices"
 
-	"harborlane.example/spliced/internal/codec"
-	"harborlane.example/spliced/internal/groups/group"
-	"harborlane.example/spliced/internal/op"
+	"harborlane.example/spliced/internal/base/codec"
+	"harborlane.example/spliced/internal/contract/group"
+	"harborlane.example/spliced/internal/contract/op"
 )
 
 // callPatience is how many ticks pass before a call to another machine is sent again, in case it or

@@ -12,9 +12,10 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"harborlane.example/spliced/internal/cluster/replica/core/rejoin"
 	"harborlane.example/spliced/internal/cluster/store"
-	"harborlane.example/spliced/internal/curve"
-	"harborlane.example/spliced/internal/groups/group"
+	"harborlane.example/spliced/internal/contract/group"
+	"harborlane.example/spliced/internal/crypto/curve"
 )
 
 // GroupID names a group on a Host.
@@ -31,12 +32,10 @@ func (id GroupID) Compare(other GroupID) int { return cmp.Compare(id.number(), o
 
 func (id GroupID) number() uint64 { return uint64(id.Node)<<16 | uint64(id.Index) }
 
-func groupNumbered(n uint64) GroupID {
+// GroupNumbered returns the group that has a number in the DB.
+func GroupNumbered(n uint64) GroupID {
 	return GroupID{Node: uint32(n >> 16), Index: group.Index(n & 0xffff)}
 }
-
-// Nobody stands for the leader of a group that has none.
-const Nobody = -1
 
 // Input is something that has happened to a Core. One that never enters is passed to Drop.
 type Input interface {
@@ -53,7 +52,16 @@ func (do Do) Enter(c *Core) {
 	do(c)
 }
 
-// Routine is a Do that does not wait for Steps, because it calls only Submit, Receive, Cancel, Miss, Steer, Prepare, Status,
+// Chore is a Do that is in no hurry. Rather than have the Core wait for a load, it waits for that itself, so later inputs may pass it.
+type Chore func(*Core)
+
+// Enter calls the function, or leaves that to the first Run in which no group is loading.
+func (do Chore) Enter(c *Core) {
+	c.chores = append(c.chores, do)
+	c.doChores()
+}
+
+// Routine is a Do that does not wait for Steps, because it calls only Submit, Receive, Cancel, Miss, Steer, Status,
 // Grow or the setters.
 type Routine func(*Core)
 
@@ -79,6 +87,9 @@ type Outside interface {
 	Leader(id GroupID) (machine int, ok bool)
 }
 
+// Earlier is shared by a machine's Cores.
+type Earlier = rejoin.Earlier
+
 // Config is what a Core is made from.
 type Config struct {
 	// Machines is how many the node began with. One that was added later has a higher number.
@@ -93,6 +104,8 @@ type Config struct {
 	// Drained says that the host knows this machine to have been drained.
 	Remembered int
 	Drained    bool
+	// ContainPanics has a Step's panic restart its App, and not end the process.
+	ContainPanics bool
 	// Earlier may be left out.
 	Earlier *Earlier
 	// Joining, if set, is called before a replica enters Raft. Until the first call the disk has voted for and acknowledged nothing.
@@ -105,6 +118,8 @@ type Config struct {
 	// RetainBytes is how much applied log a group keeps in memory for a replica that is behind, unless
 	// the Core has many: see allowance.
 	RetainBytes int
+	// SquashBytes is how much the groups apply before their records are squashed in memory. With zero they never are.
+	SquashBytes int
 	// Threads is how many tasks Parallel can run at once. Parallel calls task(0) to task(n-1), beginning
 	// them in that order, and returns the sum of the times that they took. Without it, they run one after
 	// another, and the time is guessed.
@@ -115,6 +130,8 @@ type Config struct {
 	// Yielder, if set, is called as long work begins. That calls its result now and then, to let other
 	// goroutines have the thread.
 	Yielder func() (yield func())
+	// Digest, if set, must close the rows, and call done once from any goroutine unless the Core has stopped.
+	Digest  func(rows *store.Pinned, done func(sum Digest, ok bool))
 	DB      *store.DB
 	Outside Outside
 	Log     *slog.Logger
@@ -162,12 +179,14 @@ type Core struct {
 	changed    []*replica    // since the last checkpoint
 	opening    []*leadership // their gates have effects to let out
 	errands    []*errand
-	gathered   time.Time // when Steps were last finished, or began after a gap
+	gathered   time.Time // when records last left, or Steps began after a gap
 	runnable   runQueue
 	stalled    []*replica // would be runnable, but for the disk
 	unloaded   []*replica // wait for a thread to load them
+	chores     []Chore    // wait for the loads to end
 	cost       cost
 	pace       pace
+	squasher   squasher
 	fitness    fitness
 	alarms     alarms
 	life       uint64 // tells this Core's calls from all others
@@ -224,7 +243,7 @@ func (c *Core) Add(id GroupID, start group.Start) {
 	r.raft.retiring, r.raft.written = false, 0
 	c.countReplicas()
 	if c.Copied {
-		r.raft.withdrawWord()
+		r.raft.clearIntact()
 	}
 	if r.raft.member() {
 		r.raft.poll()
@@ -248,6 +267,7 @@ func (c *Core) Remove(id GroupID) {
 // Close stops every App, and lets go of the DB.
 func (c *Core) Close() {
 	c.recall()
+	c.doChores()
 	for _, id := range c.sortedIDs() {
 		c.Remove(id)
 	}
@@ -258,9 +278,8 @@ func (c *Core) Close() {
 func (c *Core) Run(now time.Time) (wake time.Time) {
 	c.now = now
 	c.answerQuestions()
-	if c.gathers().Equal(now) {
-		c.gather()
-	}
+	c.gather()
+	c.doChores()
 	c.settle() // Other machines wait for this, so it goes before the Apps' long work.
 	if _, resting := c.pace.restsUntil(now); !resting {
 		c.stepApps()
@@ -268,7 +287,9 @@ func (c *Core) Run(now time.Time) (wake time.Time) {
 		c.settle()
 	}
 
-	wake = c.gathers()
+	if end, gathering := c.gathersUntil(); gathering {
+		wake = end
+	}
 	if next, resting := c.pace.restsUntil(now); resting {
 		return sooner(wake, next)
 	}
@@ -294,6 +315,7 @@ func (c *Core) tick() {
 	for _, r := range c.ticking {
 		r.tickOrPutOff()
 	}
+	c.squashSome()
 }
 
 func (c *Core) tickAfter(now time.Time) time.Time {
@@ -317,6 +339,12 @@ func (c *Core) settle() {
 		return
 	}
 	c.openGates()
+	if _, gathering := c.gathersUntil(); gathering {
+		return
+	}
+	if c.write != nil {
+		c.gathered = c.now
+	}
 	c.outbox.send(c.Outside)
 	c.submitWrite()
 }
@@ -327,7 +355,7 @@ func (c *Core) background(job func() error, done func()) {
 	outside.Background(func() error {
 		err := job()
 		if err == nil {
-			outside.Resume(Do(func(*Core) { done() }))
+			outside.Resume(Chore(func(*Core) { done() }))
 		}
 		return err
 	})
@@ -344,7 +372,8 @@ func (c *Core) Checkpoint(saved func()) {
 		checkpoints[i], r.changed = r.data.Freeze(r.mark()), false
 	}
 	outside, replicas := c.Outside, c.changed
-	c.changed = nil
+	c.noteKept(0)
+	c.changed, c.squasher = nil, squasher{}
 	save := func() error {
 		c.Tap.flush()
 		// Each group gives its memory back as soon as it can, since the next segment is filling meanwhile.

@@ -6,7 +6,7 @@ import "slices"
 // leader has invited it. A vote is not stored, only its term: see join.
 
 func (s *raftGroup) mayLead() bool {
-	return s.membership.votes(s.core.Self) && !s.sidelines(s.core.Self) && !s.benched()
+	return s.membership.Votes(s.core.Self) && !s.sidelines(s.core.Self) && !s.benched()
 }
 
 // rewind restarts the election timer.
@@ -45,7 +45,7 @@ func (s *raftGroup) stand() {
 }
 
 func (s *raftGroup) onInvitation() {
-	if s.state == following && s.mayLead() && !s.retiring {
+	if s.state == following && s.mayLead() && !s.retiring && !s.unsound() {
 		s.invited = true
 		s.stand()
 	}
@@ -65,7 +65,7 @@ func (s *raftGroup) askVoters(kind messageKind, term uint64) {
 		send = s.promise
 	}
 	for _, machine := range s.membership.Members() {
-		if machine != s.core.Self && s.membership.votes(machine) {
+		if machine != s.core.Self && s.membership.Votes(machine) {
 			send(machine, raftMessage{Kind: kind, Term: term, At: s.log.last(), Invited: s.invited})
 		}
 	}
@@ -75,13 +75,13 @@ func (s *raftGroup) askVoters(kind messageKind, term uint64) {
 // otherwise each grant the other's, and split the vote again. Where the two are no majority, only the rival may be able to win.
 func (s *raftGroup) outranks(rival int, theirs position) bool {
 	twoSuffice := s.membership.Voters.Len() == MinReplicas && !s.membership.Joint
-	return s.fruitless > 0 && s.state == preCandidate && twoSuffice && s.core.Self < rival && s.log.last().compare(theirs) >= 0
+	return s.fruitless > 0 && s.state == preCandidate && twoSuffice && s.core.Self < rival && s.log.last().Compare(theirs) >= 0
 }
 
 // onVoteRequest answers for a vote or a pre-vote.
 func (s *raftGroup) onVoteRequest(from int, m *raftMessage, reply messageKind) {
 	free := m.Term > s.term || m.Term == s.term && (s.vote == from || s.vote == Nobody && s.leader == Nobody)
-	if !free || m.At.compare(s.log.last()) < 0 {
+	if !free || m.At.Compare(s.log.last()) < 0 {
 		s.promise(from, raftMessage{Kind: reply, Term: s.term, Refused: true})
 		return
 	}
@@ -103,7 +103,7 @@ func (s *raftGroup) grantPreVote(rival int, m *raftMessage) {
 	}
 	// Where many votes are needed, two candidates at once usually both fail. So the rival gets a moment to itself.
 	s.timeout = max(s.timeout, s.silence+preVoteTicks)
-	if s.state == preCandidate && (rival < s.core.Self || m.At.compare(s.log.last()) > 0) {
+	if s.state == preCandidate && (rival < s.core.Self || m.At.Compare(s.log.last()) > 0) {
 		s.become(following, s.term, Nobody)
 	}
 }
@@ -118,7 +118,7 @@ func (s *raftGroup) countVote(from int, state raftState, term uint64) {
 		return
 	}
 	s.supporters = append(s.supporters, from)
-	if !s.membership.majority(func(machine int) bool { return slices.Contains(s.supporters, machine) }) {
+	if !s.membership.Majority(func(machine int) bool { return slices.Contains(s.supporters, machine) }) {
 		return
 	}
 	if state == preCandidate {

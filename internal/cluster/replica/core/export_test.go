@@ -3,7 +3,9 @@ package core
 import (
 	"slices"
 
-	"harborlane.example/spliced/internal/codec"
+	"harborlane.example/spliced/internal/base/codec"
+	"harborlane.example/spliced/internal/cluster/replica/core/quorum"
+	"harborlane.example/spliced/internal/cluster/replica/core/rejoin"
 )
 
 type RaftMessage = raftMessage
@@ -23,7 +25,7 @@ func VoteRequest(s Status, term uint64, invited bool) []byte {
 // UnpackRaft returns nil for any other kind of packet.
 func UnpackRaft(packet []byte) *raftMessage {
 	m := new(raftMessage)
-	body, stamp := cutStamp(packet[min(packetHead, len(packet)):])
+	body, stamp := quorum.CutStamp(packet[min(packetHead, len(packet)):])
 	if packetKind(packet[0]) != raftPacket || stamp == nil || m.unpack(body) != nil {
 		return nil
 	}
@@ -34,11 +36,11 @@ func (m *raftMessage) Is(kind messageKind) bool { return m != nil && m.Kind == k
 
 // ChangesMembership reports whether a packet has a well-formed stamp of a later membership than the first.
 func ChangesMembership(packet []byte) bool {
-	if kind := packetKind(packet[0]); kind == messagePacket || kind == callPacket || kind == answerPacket || len(packet) < packetHead+minStampBytes {
+	if kind := packetKind(packet[0]); kind == messagePacket || kind == callPacket || kind == answerPacket || len(packet) < packetHead+quorum.MinStampBytes {
 		return false
 	}
-	_, stamp := cutStamp(packet[packetHead:])
-	membership, err := decodeMembership(stamp)
+	_, stamp := quorum.CutStamp(packet[packetHead:])
+	membership, err := quorum.Decode(stamp)
 	return err == nil && membership.Epoch > 0
 }
 
@@ -47,7 +49,7 @@ func IsCall(packet []byte) bool { return packetKind(packet[0]) == callPacket }
 // SamplePackets returns a packet of each kind for the first group. The Raft one is cut short.
 func SamplePackets(body []byte) [][]byte {
 	var id GroupID
-	stamp := FirstMembership(id, 3).appendTo
+	stamp := FirstMembership(id, 3).AppendTo
 	return [][]byte{
 		stamp(append(appendHead(nil, raftPacket, id), 0x08)),
 		slices.Concat(appendHead(nil, messagePacket, id), []byte{0, 0}, body),
@@ -55,8 +57,8 @@ func SamplePackets(body []byte) [][]byte {
 		pack(answerPacket, id, &exchange{ID: 1, Body: body}),
 		stamp(pack(noticePacket, id, &notice{Term: 2, Floor: 1})),
 		stamp(pack(behindPacket, id, &behind{Term: 2, Base: position{Term: 2, Index: 9}})),
-		stamp(pack(pollPacket, id, &question{Nonce: 1})),
-		stamp(pack(reportPacket, id, &report{Nonce: 1, Term: 2})),
+		stamp(pack(pollPacket, id, &rejoin.Question{Nonce: 1})),
+		stamp(pack(reportPacket, id, &rejoin.Report{Nonce: 1, Term: 2})),
 		stamp(pack(fetchPacket, id, &fetch{Nonce: 1, Last: position{Term: 2, Index: 1}})),
 		stamp(pack(piecePacket, id, &piece{Nonce: 1, Entries: []entry{{Term: 2}}, Final: true})),
 		stamp(pack(wishPacket, id, &Wish{Kind: MoveLead, To: 1})),
@@ -74,7 +76,7 @@ func (c *Core) LogBytes() (bytes int) {
 // Fetched returns the number of the piece of a long copy that a packet asks for, or -1.
 func Fetched(packet []byte) int {
 	var f fetch
-	if packetKind(packet[0]) != fetchPacket || codec.Unmarshal(packet[packetHead:len(packet)-minStampBytes], &f) != nil || f.Brief || f.Hold {
+	if packetKind(packet[0]) != fetchPacket || codec.Unmarshal(packet[packetHead:len(packet)-quorum.MinStampBytes], &f) != nil || f.Brief || f.Hold {
 		return -1
 	}
 	return f.Piece
@@ -85,5 +87,9 @@ func StampEpoch(packet []byte) uint32 {
 	if kind := packetKind(packet[0]); kind != raftPacket && kind != noticePacket {
 		return 0
 	}
-	return stampEpoch(packet[len(packet)-minStampBytes:])
+	return quorum.StampEpoch(packet[len(packet)-quorum.MinStampBytes:])
 }
+
+func IsHistoryPiece(packet []byte) bool { return packetKind(packet[0]) == historyPiecePacket }
+
+func IsHistoryRequest(packet []byte) bool { return packetKind(packet[0]) == historyRequestPacket }

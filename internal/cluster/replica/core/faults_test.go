@@ -46,7 +46,7 @@ func (s *storm) spoil(m *machine, disk *vfs.MemFS, kind string) {
 }
 
 func (s *storm) uncorrected(status core.Status) bool {
-	return outsideRaft(status) || status.Membership.Epoch < s.epochs[status.ID.Index]
+	return outsideRaft(status) || status.LacksHistory || status.Membership.Epoch < s.epochs[status.ID.Index]
 }
 
 func outsideRaft(s core.Status) bool { return s.Role == core.Waiting || s.Role == core.Copying }
@@ -108,17 +108,22 @@ func weather(t *testing.T, seed uint64) *world {
 }
 
 func (w *world) endure() *world {
-	const length = 30 * time.Second
 	w.retain = []int{0, 8 << 10, 1 << 20}[w.rand.IntN(3)]
 	require.True(w.t, w.run(10*time.Second, w.whole))
-	w.load(length, []int{10, 100, 1500}[w.rand.IntN(3)])
-	s, calm := &storm{world: w}, 300*time.Millisecond+w.upTo(3*time.Second)
-	for at := w.upTo(calm); at < length; at += w.upTo(calm) {
-		w.after(at, s.strike)
-	}
-	w.run(length+4*time.Second, nil)
-	w.recover()
+	(&storm{world: w}).rage()
 	return w
+}
+
+// rage strikes under load, and then requires that the cluster recovers.
+func (s *storm) rage() {
+	const length = 30 * time.Second
+	s.load(length, []int{10, 100, 1500}[s.rand.IntN(3)])
+	calm := 300*time.Millisecond + s.upTo(3*time.Second)
+	for at := s.upTo(calm); at < length; at += s.upTo(calm) {
+		s.after(at, s.strike)
+	}
+	s.run(length+4*time.Second, nil)
+	s.recover()
 }
 
 // recover ends the lasting faults, and requires that the cluster does the rest.

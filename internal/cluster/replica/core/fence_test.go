@@ -9,8 +9,10 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"harborlane.example/spliced/internal/base/codec"
+	"harborlane.example/spliced/internal/cluster/replica/core/quorum"
+	"harborlane.example/spliced/internal/cluster/replica/core/rejoin"
 	"harborlane.example/spliced/internal/cluster/store"
-	"harborlane.example/spliced/internal/codec"
 )
 
 // In these scenes the adversary's own judge reports a lost entry or a second vote.
@@ -98,8 +100,8 @@ func (p *player) goBack(changes int) {
 }
 
 func isFence(f flight) bool {
-	var q question
-	body, _ := cutStamp(f.packet[packetHead:])
+	var q rejoin.Question
+	body, _ := quorum.CutStamp(f.packet[packetHead:])
 	return packetKind(f.packet[0]) == pollPacket && codec.Unmarshal(body, &q) == nil && q.Fence != 0
 }
 
@@ -112,7 +114,7 @@ func forgetAnAcknowledgement(t *testing.T) *adversary {
 	a.exchange(0, 1)
 	a.players[1].goBack(before)
 	a.exchange(1, 2, 3, 4)
-	a.players[1].wait(fenceTicks)
+	a.players[1].wait(rejoin.FenceTicks)
 	a.exchangeBut(isFence, 1, 2, 3, 4)
 	return a
 }
@@ -127,8 +129,8 @@ func TestARestartThatEveryMemberAnswersCostsNoElection(t *testing.T) {
 	a := groupOf(t, 5)
 	term := a.players[0].raft().term
 	a.players[1].goBack(0)
-	a.pass(fenceTicks/2, 0, 1, 2, 3)
-	a.pass(2*fenceTicks, 0, 1, 2, 3, 4)
+	a.pass(rejoin.FenceTicks/2, 0, 1, 2, 3)
+	a.pass(2*rejoin.FenceTicks, 0, 1, 2, 3, 4)
 	require.Equal(t, following, a.players[1].raft().state)
 	require.Equal(t, term, a.players[1].raft().term)
 }
@@ -139,9 +141,9 @@ func TestARestartNeedsTwoReportsFromEveryMajority(t *testing.T) {
 		last := []int{5, 4, 3, 2, 1, 0}[MaxReplicas-voters:]
 		p := a.players[last[0]]
 		p.goBack(p.replayable)
-		a.pass(10*fenceTicks, last[:needed-1]...)
+		a.pass(10*rejoin.FenceTicks, last[:needed-1]...)
 		require.NotNil(t, p.raft().polling, "%d of %d", needed-1, voters)
-		a.pass(2*fenceTicks, last[:needed]...)
+		a.pass(2*rejoin.FenceTicks, last[:needed]...)
 		require.True(t, p.raft().trusted, "%d of %d", needed, voters)
 	}
 }
@@ -161,7 +163,7 @@ func TestAJointMembershipNeedsEnoughReportsFromBothSets(t *testing.T) {
 			p := a.players[1]
 			require.True(t, p.raft().membership.Joint)
 			p.goBack(0)
-			a.pass(10*fenceTicks, c.tooFew...)
+			a.pass(10*rejoin.FenceTicks, c.tooFew...)
 			require.NotNil(t, p.raft().polling)
 			a.electAmong(slices.Concat(c.tooFew, c.oneMore)...)
 			require.True(t, p.raft().trusted)
@@ -200,7 +202,7 @@ func TestAMemberFlushesTheFenceAndSpendsItsVoteBeforeItReports(t *testing.T) {
 			p.restart()
 		}
 		fence := p.raft().term + 1
-		a.players[1].move(func(s *raftGroup) { s.tell(2, pollPacket, &question{Fence: fence}) })
+		a.players[1].move(func(s *raftGroup) { s.tell(2, pollPacket, &rejoin.Question{Fence: fence}) })
 		asked := a.wire[slices.IndexFunc(a.wire, isFence)]
 		reported := func() bool {
 			return slices.ContainsFunc(a.wire, func(f flight) bool { return packetKind(f.packet[0]) == reportPacket })
@@ -232,7 +234,7 @@ func TestAForgottenVoteIsNotCastAgain(t *testing.T) {
 
 			voter.goBack(0)
 			noElection := func(f flight) bool { return UnpackRaft(f.packet) != nil }
-			for range 2 * fenceTicks {
+			for range 2 * rejoin.FenceTicks {
 				voter.wait(1)
 				a.exchangeBut(noElection, 0, 1, 2)
 			}
@@ -267,7 +269,7 @@ func (f forgetter) recovered() bool {
 func (p *player) unsettle() {
 	switch s := p.raft(); {
 	case s.polling != nil:
-		s.polling.ticks += fenceTicks
+		s.polling.Ticks += rejoin.FenceTicks
 		p.wait(1)
 	case p.rand.IntN(4) == 0 && p.forgetter.recovered():
 		p.forgetter = forgetter{p, p.epoch}

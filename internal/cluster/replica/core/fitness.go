@@ -3,6 +3,8 @@ package core
 import (
 	"cmp"
 	"time"
+
+	"harborlane.example/spliced/internal/cluster/replica/core/rejoin"
 )
 
 // A machine can be alive, keep its followers and still serve its peers badly: it cannot see the chain,
@@ -29,12 +31,7 @@ const (
 	notableWait = 500 * time.Millisecond
 )
 
-// condition is what speaks against a machine as a leader. The zero value is nothing.
-type condition struct {
-	Unfit    bool          `cbor:"1,keyasint"`
-	DiskWait time.Duration `cbor:"2,keyasint"`
-	Slow     bool          `cbor:"3,keyasint"`
-}
+type condition = rejoin.Condition
 
 // fitness is what a Core has been told about its own machine.
 type fitness struct {
@@ -104,8 +101,8 @@ func (f *fitness) yieldsTo(other condition) bool {
 	return f.ailing() && !other.Unfit && !mayBeHanging
 }
 
-// compare puts the better leader first.
-func (c condition) compare(other condition) int {
+// compareConditions puts the better leader first.
+func compareConditions(c, other condition) int {
 	rank := func(c condition) int {
 		switch {
 		case c.DiskWait >= HungAfter:
@@ -120,16 +117,20 @@ func (c condition) compare(other condition) int {
 	return cmp.Compare(rank(c), rank(other))
 }
 
-// confess reports to the other members without being asked, if this machine is ailing, sidelined or about to stop. One that is
+// reportHealth reports to the other members without being asked, if this machine is ailing, sidelined or about to stop. One that is
 // catching up does so more seldom, or it would be taken for silent.
-func (s *raftGroup) confess() {
+func (s *raftGroup) reportHealth() {
 	if s.ticks%noticeTicks != 0 || !s.member() {
 		return
 	}
 	catchingUp := s.copying != nil && s.ticks%(3*noticeTicks) == 0
-	if !catchingUp && !s.retiring && s.core.fitness.condition() == (condition{}) && !s.sidelines(s.core.Self) {
+	if !catchingUp && !s.retiring && s.condition() == (condition{}) && !s.sidelines(s.core.Self) {
 		return
 	}
+	s.reportToAll()
+}
+
+func (s *raftGroup) reportToAll() {
 	for _, machine := range s.membership.Members() {
 		if machine != s.core.Self {
 			s.tell(machine, reportPacket, s.report(0))

@@ -3,7 +3,7 @@ package core
 import (
 	"slices"
 
-	"harborlane.example/spliced/internal/groups/group"
+	"harborlane.example/spliced/internal/contract/group"
 )
 
 // A group that is added to a running cluster starts on disks that have nothing of it, and so do its members after
@@ -15,9 +15,9 @@ func (c *Core) AddLater(id GroupID, start group.Start, first Voters) {
 	if s := c.group(id).raft; s != nil && s.start == nil {
 		s.addedLater = true
 		if first.Len() > 0 && s.membership.Epoch == 0 {
-			home := homeSeat(id, c.Machines)
-			first.seats[0], first.seats[home] = first.seats[home], first.seats[0]
-			s.membership = Membership{Epoch: 1, Voters: first, In: Nobody, Out: Nobody}
+			seats, home := first.List(), homeSeat(id, c.Machines)
+			seats[0], seats[home] = seats[home], seats[0]
+			s.membership = Membership{Epoch: 1, Voters: VotersOf(seats...), In: Nobody, Out: Nobody}
 			s.newest = s.membership
 			s.storeMembership()
 		}
@@ -52,7 +52,7 @@ func (c *Core) Used() bool {
 		}
 	}
 	reader := New(Config{Self: c.Self, Machines: c.Machines, DB: c.DB, Log: c.Log})
-	return slices.ContainsFunc(c.DB.Groups(), func(number uint64) bool { return reader.group(groupNumbered(number)).used() })
+	return slices.ContainsFunc(c.DB.Groups(), func(number uint64) bool { return reader.group(GroupNumbered(number)).used() })
 }
 
 // used is true of a replica that has moved away too, since that leaves its membership.

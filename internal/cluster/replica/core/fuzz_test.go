@@ -7,8 +7,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"harborlane.example/spliced/internal/base/codec"
 	"harborlane.example/spliced/internal/cluster/replica/core"
-	"harborlane.example/spliced/internal/codec"
 )
 
 // A leader and a follower each get the packet. Neither may stop, and the group must go on.

@@ -14,6 +14,8 @@ type gate struct {
 	held []heldStep
 	// effects holds those of all the Steps, in order.
 	effects []func()
+	// ahead holds the effects that wait for no entry.
+	ahead []func()
 	// committed is the last entry that is known to be.
 	committed uint64
 }
@@ -34,7 +36,7 @@ func (g *gate) hold(index uint64, effects []func(), began time.Time) {
 // passed counts the effects that open would let out.
 func (g *gate) passed() int {
 	_, effects := g.released()
-	return effects
+	return len(g.ahead) + effects
 }
 
 func (g *gate) released() (steps, effects int) {
@@ -56,6 +58,10 @@ func (g *gate) count(m *Meter, now time.Time) {
 }
 
 func (g *gate) open() {
+	for _, effect := range g.ahead {
+		effect()
+	}
+	g.ahead = slices.Delete(g.ahead, 0, len(g.ahead))
 	steps, effects := g.released()
 	for _, effect := range g.effects[:effects] {
 		effect()

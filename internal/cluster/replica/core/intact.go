@@ -3,7 +3,9 @@ package core
 import (
 	"time"
 
-	"harborlane.example/spliced/internal/groups/group"
+	"harborlane.example/spliced/internal/cluster/replica/core/rejoin"
+	"harborlane.example/spliced/internal/cluster/replica/core/terms"
+	"harborlane.example/spliced/internal/contract/group"
 )
 
 // A process leaves word on its host of how far its log had got. If the next finds all that on the disk, it is of the same
@@ -11,9 +13,6 @@ import (
 // While nobody is sidelined such a one has had to ask both others, so either can rule it out, unless it has been out of touch. The restart rule can then
 // do without the third. The argument is in journal/bugs/quorum-1-any-start-wipes-the-last-word.md.
 // A group with more than three voters uses the fence instead.
-
-// spareTicks is how long an intact replica waits for the third, if that is not known to be gone.
-const spareTicks = int(SidelineAfter / tickEvery)
 
 // LastWord is memory that outlasts the process, and does not go back with the disk. No method may block.
 type LastWord interface {
@@ -39,15 +38,15 @@ func (c *Core) lineage() uint64 {
 	return c.lastWord.Lineage()
 }
 
-// giveWord waits for a flush, since a copied state does not show in the log.
-func (s *raftGroup) giveWord() {
+// noteIntact waits for a flush, since a copied state does not show in the log.
+func (s *raftGroup) noteIntact() {
 	if w := s.core.lastWord; w != nil {
 		s.append(s.log.lastIndex(), nil, s.applied)
 		s.whenFlushed(s.still(func() { w.Note(s.id.Index, true) }))
 	}
 }
 
-func (s *raftGroup) withdrawWord() {
+func (s *raftGroup) clearIntact() {
 	if w := s.core.lastWord; w != nil {
 		w.Note(s.id.Index, false)
 	}
@@ -70,12 +69,12 @@ func (w *witness) meet(lineage uint64) {
 // challenge is the nonce of a question that asks for proof.
 func (s *raftGroup) challenge(w *witness) uint64 { return s.core.life + w.changes }
 
-func (s *raftGroup) witnessReport(from int, r *report) {
+func (s *raftGroup) witnessReport(from int, r *rejoin.Report) {
 	w := &s.contact(from).witness
 	w.meet(r.Lineage)
 	if r.Joined && r.Nonce == s.challenge(w) {
 		w.proved = true
-		s.inTouch.kept = s.inTouch.kept || !r.DoubtsSideline && era(r.Term) == era(s.term)
+		s.inTouch.kept = s.inTouch.kept || !r.DoubtsSideline && terms.Era(r.Term) == terms.Era(s.term)
 	}
 }
 
@@ -89,20 +88,4 @@ func (s *raftGroup) seekProof() {
 			s.question(machine, s.challenge(w))
 		}
 	}
-}
-
-// spared returns a silent member whose report an intact replica can do without, or Nobody.
-func (s *raftGroup) spared() int {
-	m, p := s.membership, s.polling
-	if w := s.core.lastWord; w == nil || !w.Intact(s.id.Index) || m.Voters.Len() > MinReplicas || m.Moving() || !m.Has(s.core.Self) {
-		return Nobody
-	}
-	for _, machine := range m.Voters.List() {
-		if r := p.reports[machine]; r != nil && machine != s.core.Self && r.Joined && r.Vouches {
-			if third := s.partner(machine); p.reports[third] == nil && (s.core.reach[third] == Gone || p.ticks >= spareTicks) {
-				return third
-			}
-		}
-	}
-	return Nobody
 }

@@ -4,13 +4,15 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"harborlane.example/spliced/internal/cluster/replica/core/rejoin"
 )
 
 func TestALateReportProvesNoLineage(t *testing.T) {
 	const first, second = 7, 9
 	s := &raftGroup{replica: &replica{core: &Core{life: 100}}}
 	w := &s.contact(1).witness
-	answer := func() *report { return &report{Nonce: s.challenge(w), Lineage: first, Joined: true} }
+	answer := func() *rejoin.Report { return &rejoin.Report{Nonce: s.challenge(w), Lineage: first, Joined: true} }
 	w.meet(first)
 	late := answer()
 	w.meet(second)

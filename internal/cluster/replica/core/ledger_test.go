@@ -5,9 +5,10 @@ import (
 	"hash/crc64"
 	"time"
 
+	"harborlane.example/spliced/internal/base/codec"
 	"harborlane.example/spliced/internal/cluster/replica/core"
-	"harborlane.example/spliced/internal/codec"
-	"harborlane.example/spliced/internal/groups/group"
+	"harborlane.example/spliced/internal/contract/group"
+	"harborlane.example/spliced/internal/contract/keyspace"
 )
 
 // head sums up a ledger: its length, its whole history, and the keys that it holds now.
@@ -79,10 +80,12 @@ var (
 func (tr *truth) start(env group.Env) group.App {
 	l := &ledger{truth: tr, env: env}
 	var contents uint64
-	env.Scan([]byte("k"), nil, func(key, value []byte) bool {
-		contents ^= sum(key, value)
-		return true
-	})
+	for _, prefix := range []string{"k", keyspace.PenaltyHistory} {
+		env.Scan([]byte(prefix), nil, func(key, value []byte) bool {
+			contents ^= sum(key, value)
+			return true
+		})
+	}
 	if h := l.head(); contents != h.Contents {
 		tr.t.Fatalf("group %v starts at record %d with the wrong keys", tr.id, h.Length)
 	}
@@ -150,12 +153,21 @@ func (l *ledger) expectCurrent(h head) {
 func (l *ledger) write(size int) {
 	h := l.head()
 	key, salt := []byte{'k', byte(l.env.Rand().Uint64())}, l.env.Rand().Uint64()
-	h.Contents ^= sum(key, l.env.Get(key))
+	inHistory := l.keepsHistory && salt%8 != 0
+	if inHistory {
+		key[0] = keyspace.PenaltyHistory[0]
+	}
+	old := l.env.Get(key)
+	h.Contents ^= sum(key, old)
 	if size == 0 {
 		l.env.Delete(key)
 	} else {
 		value := binary.BigEndian.AppendUint64(make([]byte, size), salt)
-		l.env.Put(key, value)
+		if inHistory && old == nil {
+			l.env.Create(key, value)
+		} else {
+			l.env.Put(key, value)
+		}
 		h.Contents ^= sum(key, value)
 	}
 	h.Length, h.History = h.Length+1, h.History*31+salt

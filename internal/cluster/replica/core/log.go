@@ -1,22 +1,13 @@
 package core
 
 import (
-	"cmp"
 	"slices"
 
-	"harborlane.example/spliced/internal/codec"
+	"harborlane.example/spliced/internal/base/codec"
+	"harborlane.example/spliced/internal/cluster/replica/core/terms"
 )
 
-// position names an entry. Two logs that share one agree on everything up to it.
-type position struct {
-	_           struct{} `cbor:",toarray"`
-	Term, Index uint64
-}
-
-// compare orders the ends of logs as Raft's elections do.
-func (p position) compare(q position) int {
-	return cmp.Or(cmp.Compare(p.Term, q.Term), cmp.Compare(p.Index, q.Index))
-}
+type position = terms.Position
 
 // entry is one Step's writes, or else a change of membership, as it is stored and copied.
 type entry struct {

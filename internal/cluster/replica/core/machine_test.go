@@ -50,6 +50,7 @@ type life struct {
 	flushing      bool
 	flushBegan    time.Time
 	checkpointing bool
+	killed        bool
 }
 
 func (m *machine) claim(founder bool) *store.Directory {
@@ -69,7 +70,8 @@ func (m *machine) start() {
 	require.NoError(m.t, err)
 	cfg := core.Config{
 		Self: m.number, Machines: m.founders, Founder: l.dir.Founder, Copied: m.copied,
-		RetainBytes: m.retain, DB: l.db, Outside: l, Log: slog.New(m.world),
+		RetainBytes: m.retain, SquashBytes: m.number * 512, DB: l.db, Outside: l, Log: slog.New(m.world),
+		Digest: func(rows *store.Pinned, done func(core.Digest, bool)) { done(digestOf(rows), true) },
 	}
 	for i := range cfg.Seed {
 		cfg.Seed[i] = byte(m.rand.Uint32())
@@ -83,7 +85,7 @@ func (m *machine) start() {
 		l.core.SetStopped(other, m.hasty)
 	}
 	var word *lastword.Word
-	l.log, err = wal.OpenAfter(m.disk, l.dir.Log, 16<<10, func(record []byte) error {
+	l.log, err = wal.OpenAfter(l.logDisk(), l.dir.Log, 16<<10, func(record []byte) error {
 		change, err := core.DecodeChange(record)
 		require.NoError(m.t, err)
 		return l.core.Replay(change)
@@ -232,7 +234,7 @@ func (l *life) checkpoint() {
 			l.seen["checkpoints"]++
 		})
 	}
-	l.Resume(core.Do(func(c *core.Core) { c.Checkpoint(func() { l.after(l.upTo(100*time.Millisecond), sync) }) }))
+	l.Resume(core.Chore(func(c *core.Core) { c.Checkpoint(func() { l.after(l.upTo(100*time.Millisecond), sync) }) }))
 }
 
 func (l *life) Background(job func() error) {

@@ -24,4 +24,16 @@ type Meter struct {
 	// Handovers counts the leads that it began to hand over, and SlowHandovers those of them that were
 	// because this machine is slower than the others.
 	Handovers, SlowHandovers atomic.Int64
+	// KeptBytes is what the last rounds of squashing have left in memory for the next checkpoint.
+	KeptBytes atomic.Int64
+	// Panics counts those that were contained.
+	Panics atomic.Int64
+	// DamageFound counts the times that stored data was found damaged, and Repairs the replicas that were discarded for that, to be copied again.
+	DamageFound, Repairs atomic.Int64
+	// Comparisons counts the times that a replica here has had the same rows as a majority, and Divergences the times that it has not.
+	Comparisons, Divergences atomic.Int64
+	// BackfilledBytes counts the penalty history that replicas have copied after they joined.
+	BackfilledBytes atomic.Int64
+	// ScrubbedBytes counts what has been read only to check it.
+	ScrubbedBytes atomic.Int64
 }

@@ -3,7 +3,7 @@ package core
 import (
 	"time"
 
-	"harborlane.example/spliced/internal/codec"
+	"harborlane.example/spliced/internal/base/codec"
 )
 
 // notice tells replicas how much log they may forget, and every machine who leads and how the
@@ -56,13 +56,13 @@ func (s *raftGroup) announce() {
 	machines := s.core.known
 	for _, machine := range s.membership.Members() {
 		machines, s.news.Floor = max(machines, machine+1), min(s.news.Floor, s.matched(machine))
-		if !s.inStep(machine) {
+		if !s.isFullCopy(machine) {
 			s.news.Behind = append(s.news.Behind, machine)
 		}
 	}
 	s.raiseFloor(s.news.Floor)
 	build := func(data []byte) []byte {
-		return s.membership.appendTo(codec.Append(appendHead(data, noticePacket, s.id), &s.news))
+		return s.membership.AppendTo(codec.Append(appendHead(data, noticePacket, s.id), &s.news))
 	}
 	for machine := range machines {
 		if machine != s.core.Self {

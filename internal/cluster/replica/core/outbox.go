@@ -1,5 +1,7 @@
 package core
 
+import "slices"
+
 // parcel is a list of records or packets, made in memory that is used again once they have been handed over.
 type parcel struct {
 	data  []byte
@@ -37,6 +39,10 @@ func (o *outbox) to(machine int) *parcel {
 
 func (o *outbox) add(machine int, packet []byte) {
 	o.to(machine).add(func(data []byte) []byte { return append(data, packet...) })
+}
+
+func (o outbox) empty() bool {
+	return !slices.ContainsFunc(o, func(p parcel) bool { return len(p.parts) > 0 })
 }
 
 // take moves all that another holds to the end of this one.

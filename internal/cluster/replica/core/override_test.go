@@ -9,8 +9,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"harborlane.example/spliced/internal/cluster/replica/core"
-	"harborlane.example/spliced/internal/format"
-	"harborlane.example/spliced/internal/lab/rig"
 )
 
 // After an override, the machine that was left out may have records, and have seen elections, that the
@@ -253,19 +251,16 @@ func TestRestoredFoundersDoNotOverruleMachinesThatWereAddedSince(t *testing.T) {
 }
 
 // The control group ends its tokens, which may have been revoked in the lost records, when this count changes.
-func TestAnOverrideBeforeAnUpgradeIsFinalIsCountedAsTheOperators(t *testing.T) {
-	rig.InOwnProcess(t, func() {
-		format.Activate(7)
-		w := running(t, 1, 1)
-		tr := w.groups[0]
-		w.machines[2].crash()
-		w.machines[1].restartEmpty()
-		require.False(t, w.reads(0, 2*time.Second))
-		require.True(t, w.machines[1].life.core.Override(tr.id))
-		require.True(t, w.reads(0, 5*time.Second))
-		require.EqualValues(t, 1, tr.overrides)
-		require.EqualValues(t, 1, tr.overrulings, "a group is told that it went on at the operator's word")
-	})
+func TestAnOverrideIsCountedAsTheOperators(t *testing.T) {
+	w := running(t, 1, 1)
+	tr := w.groups[0]
+	w.machines[2].crash()
+	w.machines[1].restartEmpty()
+	require.False(t, w.reads(0, 2*time.Second))
+	require.True(t, w.machines[1].life.core.Override(tr.id))
+	require.True(t, w.reads(0, 5*time.Second))
+	require.EqualValues(t, 1, tr.overrides)
+	require.EqualValues(t, 1, tr.overrulings, "a group is told that it went on at the operator's word")
 }
 
 // Each group is overridden once on each of two machines. The replicas of the first decide at once, and those of the second in turn.

@@ -26,6 +26,8 @@ type pace struct {
 	rate  float64
 	last  time.Time
 	rest  time.Duration
+	// slack is the share of each rest that is skipped.
+	slack float64
 	// full says that the last turn left work for the next.
 	full bool
 
@@ -60,9 +62,12 @@ func (p *pace) economize(turn tally, hurried bool) {
 
 // restsUntil returns the time of the next turn, if that is still to come.
 func (p *pace) restsUntil(now time.Time) (next time.Time, resting bool) {
-	next = p.last.Add(p.rest)
+	next = p.last.Add(time.Duration(float64(p.rest) * (1 - p.slack)))
 	return next, now.Before(next) && !now.Before(p.last)
 }
+
+// SetSlack has the Core skip a share of its rests, for a machine that has CPU to spare.
+func (c *Core) SetSlack(share float64) { c.pace.slack = share }
 
 // Resting reports whether the last Run is sure of another before any App can have a Step. Until
 // then, an event for an App is no reason to call Run.

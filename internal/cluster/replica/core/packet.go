@@ -4,9 +4,11 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"slices"
 
-	"harborlane.example/spliced/internal/codec"
-	"harborlane.example/spliced/internal/groups/group"
+	"harborlane.example/spliced/internal/base/codec"
+	"harborlane.example/spliced/internal/cluster/replica/core/quorum"
+	"harborlane.example/spliced/internal/contract/group"
 )
 
 // A packet is its kind, its group, and a body, which is CBOR unless every payment sends it.
@@ -16,18 +18,21 @@ type packetKind byte
 const packetHead = 7
 
 const (
-	raftPacket      packetKind = iota + 1 // raftMessage
-	messagePacket                         // see appendLetter
-	callPacket                            // exchange
-	answerPacket                          // exchange
-	noticePacket                          // notice
-	behindPacket                          // behind
-	pollPacket                            // question
-	reportPacket                          // report
-	fetchPacket                           // fetch
-	piecePacket                           // piece
-	wishPacket                            // Wish
-	keepalivePacket                       // nothing
+	raftPacket           packetKind = iota + 1 // raftMessage
+	messagePacket                              // see appendLetter
+	callPacket                                 // exchange
+	answerPacket                               // exchange
+	noticePacket                               // notice
+	behindPacket                               // behind
+	pollPacket                                 // question
+	reportPacket                               // report
+	fetchPacket                                // fetch
+	piecePacket                                // piece
+	wishPacket                                 // Wish
+	keepalivePacket                            // nothing
+	digestPacket                               // digestAt
+	historyRequestPacket                       // historyRequest
+	historyPiecePacket                         // historyPiece
 )
 
 // exchange is a call, or its answer. An answer has no Life or Term, and without a Body it says that
@@ -45,7 +50,7 @@ func appendHead(data []byte, kind packetKind, id GroupID) []byte {
 
 func pack(kind packetKind, id GroupID, body any) []byte {
 	encoded := codec.Marshal(body)
-	return append(appendHead(make([]byte, 0, packetHead+len(encoded)+maxStampBytes), kind, id), encoded...)
+	return append(appendHead(make([]byte, 0, packetHead+len(encoded)+quorum.MaxStampBytes), kind, id), encoded...)
 }
 
 // appendLetter appends the packet of a message between groups: its sender u16, and the message.
@@ -67,12 +72,29 @@ func ForApp(packet []byte) bool { return packetKind(packet[0]) == messagePacket 
 // Pressing reports whether a packet must leave at once. Letters and notices go to every machine, so they may gather.
 func Pressing(packet []byte) bool { return !ForApp(packet) && packetKind(packet[0]) != noticePacket }
 
+// Prompt reports whether a packet should overtake records on a full link: all that Raft says but those, and the letters, whose
+// own records are already committed. It takes any bytes.
+func Prompt(packet []byte) bool {
+	if _, ok := PacketGroup(packet); !ok {
+		return false
+	}
+	if packetKind(packet[0]) == raftPacket {
+		return len(packet) > packetHead && messageKind(packet[packetHead]) != appendRequest
+	}
+	return slices.Contains([]packetKind{messagePacket, keepalivePacket, noticePacket, pollPacket, reportPacket}, packetKind(packet[0]))
+}
+
+// Bulk reports whether a packet is a piece of a copy, which may wait for all others. It takes any bytes.
+func Bulk(packet []byte) bool {
+	return len(packet) > 0 && (packetKind(packet[0]) == piecePacket || packetKind(packet[0]) == historyPiecePacket)
+}
+
 func (r *replica) send(machine int, kind packetKind, body any) {
 	r.core.outbox.add(machine, pack(kind, r.id, body))
 }
 
 func (s *raftGroup) tell(machine int, kind packetKind, body any) {
-	s.core.outbox.add(machine, s.membership.appendTo(pack(kind, s.id, body)))
+	s.core.outbox.add(machine, s.membership.AppendTo(pack(kind, s.id, body)))
 }
 
 // Receive takes a packet from another machine. It may keep the packet, which must never change.
@@ -114,7 +136,7 @@ func (r *replica) receive(from int, kind packetKind, body []byte) error {
 		}
 		return nil
 	}
-	body, stamp := cutStamp(body)
+	body, stamp := quorum.CutStamp(body)
 	if r.raft == nil || stamp == nil {
 		return fmt.Errorf("kind %d is not for one machine, or is cut short", kind)
 	}
@@ -123,10 +145,10 @@ func (r *replica) receive(from int, kind packetKind, body []byte) error {
 	if err := r.raft.hear(stamp); err != nil {
 		return err
 	}
-	if stampEpoch(stamp) == r.raft.membership.Epoch && r.raft.membership.Has(from) {
+	if quorum.StampEpoch(stamp) == r.raft.membership.Epoch && r.raft.membership.Has(from) {
 		r.raft.unfinished = nil
 	}
-	if membership := &r.raft.membership; kind == raftPacket && membership.learning() && from == membership.In && stampEpoch(stamp) < membership.Epoch {
+	if membership := &r.raft.membership; kind == raftPacket && membership.Learning() && from == membership.In && quorum.StampEpoch(stamp) < membership.Epoch {
 		return nil // It may be from an earlier time in the group, and acknowledge what has since been erased.
 	}
 	return r.raft.receive(from, kind, body)
@@ -134,10 +156,10 @@ func (r *replica) receive(from int, kind packetKind, body []byte) error {
 
 // hear takes the stamp on a packet.
 func (s *raftGroup) hear(stamp []byte) error {
-	if stampEpoch(stamp) <= s.membership.Epoch {
+	if quorum.StampEpoch(stamp) <= s.membership.Epoch {
 		return nil
 	}
-	err := s.note(decodeMembership(stamp))
+	err := s.note(quorum.Decode(stamp))
 	s.adopt()
 	return err
 }
@@ -169,6 +191,12 @@ func (s *raftGroup) receive(from int, kind packetKind, body []byte) error {
 		return handle(from, body, s.onFetch)
 	case piecePacket:
 		return handle(from, body, s.onPiece)
+	case digestPacket:
+		return handle(from, body, s.onDigest)
+	case historyRequestPacket:
+		return handle(from, body, s.onHistoryRequest)
+	case historyPiecePacket:
+		return handle(from, body, s.onHistoryPiece)
 	}
 	return fmt.Errorf("unknown kind %d", kind)
 }

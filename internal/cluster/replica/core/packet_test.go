@@ -14,3 +14,15 @@ func FuzzPacketGroup(f *testing.F) {
 		}
 	})
 }
+
+func TestOnlyRecordsAndCopiesWaitOnAFullLink(t *testing.T) {
+	for kind := appendRequest; kind <= invitation; kind++ {
+		packet := (&raftMessage{Kind: kind}).appendPacket(nil, GroupID{}, FirstMembership(GroupID{}, 3))
+		require.Equal(t, kind != appendRequest, Prompt(packet), "kind %d", kind)
+		require.False(t, Bulk(packet))
+	}
+	copied := pack(piecePacket, GroupID{}, new(piece))
+	require.True(t, Bulk(copied) && !Prompt(copied))
+	require.True(t, Prompt(Keepalive(GroupID{})))
+	require.False(t, Prompt(nil) || Bulk(nil) || Prompt(appendHead(nil, raftPacket, GroupID{})))
+}

@@ -2,11 +2,12 @@ package core
 
 import (
 	"slices"
-	"time"
+
+	"harborlane.example/spliced/internal/cluster/replica/core/rejoin"
 )
 
 const (
-	tickEvery      = 50 * time.Millisecond
+	tickEvery      = rejoin.Tick
 	heartbeatTicks = 2
 	noticeTicks    = 4
 	// A follower stands by a silent leader for leaseTicks. It campaigns after electionTicks and up to
@@ -41,11 +42,11 @@ const (
 type raftGroup struct {
 	*replica
 	state   raftState
-	polling *polling
+	polling *rejoin.Poll
 	copying *copying
 	// interrupted is a copy whose source fell silent. The next goes on from it, if it can.
 	interrupted *copying
-	override    *override
+	override    *rejoin.Override
 	// trusted says that the restart rule has been met since this process started.
 	trusted bool
 	// caughtUp is like trusted, but lasts through a later poll.
@@ -68,8 +69,11 @@ type raftGroup struct {
 	waiver   waiver
 	ordered  int // the tick at which the waiver was
 	inTouch  touch
-	// benchedUntil is a tick: see unreadable.go.
+	// benchedUntil is a tick: see abandon.go.
 	benchedUntil int
+	repair       repair
+	comparison   comparison
+	backfill     backfill
 
 	vote       int   // in this term
 	supporters []int // of its campaign
@@ -97,7 +101,7 @@ type contact struct {
 	heardUntil int // the tick from which it counts as absent
 	// missedFrom is missTicks after its last packet that counts, and reported the tick of its last report.
 	missedFrom, reported int
-	report               *report
+	report               *rejoin.Report
 	witness              witness
 }
 
@@ -109,7 +113,7 @@ func (s *raftGroup) contact(machine int) *contact {
 }
 
 // lastReport returns a machine's, unless that is older than some ticks.
-func (s *raftGroup) lastReport(machine, ticks int) *report {
+func (s *raftGroup) lastReport(machine, ticks int) *rejoin.Report {
 	if c := s.contact(machine); s.ticks-c.reported < ticks {
 		return c.report
 	}
@@ -127,7 +131,10 @@ func (s *raftGroup) join(eager bool) {
 	s.proposed, s.override, s.fruitless = s.proposedMembership(), nil, 0
 	s.caughtUp = true
 	s.rewind(electionTicks)
-	s.giveWord()
+	s.noteIntact()
+	if s.lacksHistory() { // The leader must know that before it takes this replica to be in step.
+		s.reportToAll()
+	}
 	if eager && s.mayLead() {
 		s.campaign()
 	}
@@ -164,11 +171,13 @@ func (s *raftGroup) tick() {
 	s.ticks++
 	s.measure()
 	s.tickSources()
-	s.confess()
+	s.tickBackfill()
+	s.tickVerdict()
+	s.reportHealth()
 	if s.state != outside {
 		s.seekProof()
-		s.bequeathTouch()
-		s.ripenWaiver()
+		s.storeTouch()
+		s.activateWaiver()
 	}
 	switch {
 	case s.state == outside:
@@ -262,7 +271,7 @@ func (s *raftGroup) step(from int, m *raftMessage) {
 	case appendRequest:
 		if s.contradicts(m) {
 			s.core.fail(s.id, errDiverged)
-		} else if !s.core.overloaded() { // Otherwise the leader will send it again.
+		} else if !s.core.overloaded() && !s.frozen() { // Otherwise the leader will send it again.
 			s.onAppend(from, m)
 		}
 	case heartbeat:

@@ -5,6 +5,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"harborlane.example/spliced/internal/cluster/replica/core/quorum"
 )
 
 // These are the cases that an adversary who draws lots seldom reaches.
@@ -87,9 +89,9 @@ func TestAFollowerStandsByItsLeader(t *testing.T) {
 func TestFormat4sChangesOfMembershipAreRead(t *testing.T) {
 	first := FirstMembership(GroupID{}, MinReplicas)
 	for stored, want := range map[string]Membership{
-		"1204080310041a0f000000010000000100020003000100":                 first.begun(1, 3),
-		"08021204080010041204080110021a0f000000020000000100020003000101": first.begun(1, 3).promoted(),
-		"1a0f00000003000000030002ffffffff00":                             first.begun(1, 3).promoted().finished(),
+		"1204080310041a0f000000010000000100020003000100":                 first.Begun(1, 3),
+		"08021204080010041204080110021a0f000000020000000100020003000101": first.Begun(1, 3).Promoted(),
+		"1a0f00000003000000030002ffffffff00":                             first.Begun(1, 3).Promoted().Finished(),
 	} {
 		data, err := hex.DecodeString(stored)
 		require.NoError(t, err)
@@ -106,7 +108,7 @@ func FuzzRaftMessage(f *testing.F) {
 		var m, again raftMessage
 		if m.unpack(body) == nil {
 			packet := m.appendPacket(nil, GroupID{}, Membership{})
-			require.NoError(t, again.unpack(packet[packetHead:len(packet)-minStampBytes]))
+			require.NoError(t, again.unpack(packet[packetHead:len(packet)-quorum.MinStampBytes]))
 			require.Equal(t, m, again)
 		}
 	})

@@ -3,7 +3,7 @@ package core
 import (
 	"fmt"
 
-	"harborlane.example/spliced/internal/codec"
+	"harborlane.example/spliced/internal/base/codec"
 )
 
 type messageKind uint8
@@ -64,7 +64,7 @@ func (m *raftMessage) Walk(w *codec.Walker) {
 }
 
 func (m *raftMessage) appendPacket(data []byte, id GroupID, membership Membership) []byte {
-	return membership.appendTo(codec.Append(appendHead(data, raftPacket, id), m))
+	return membership.AppendTo(codec.Append(appendHead(data, raftPacket, id), m))
 }
 
 // unpack leaves the entries' data in body, which must never change.

@@ -4,10 +4,10 @@ import (
 	"bytes"
 	"fmt"
 
+	"harborlane.example/spliced/internal/base/codec"
 	"harborlane.example/spliced/internal/cluster/store"
 	"harborlane.example/spliced/internal/cluster/wal"
-	"harborlane.example/spliced/internal/codec"
-	"harborlane.example/spliced/internal/groups/group"
+	"harborlane.example/spliced/internal/contract/group"
 	"harborlane.example/spliced/internal/sys/prefetch"
 )
 
@@ -29,6 +29,7 @@ type replica struct {
 	raft       *raftGroup  // nil on a single machine
 	leadership *leadership // nil unless this replica leads
 	queued     bool        // listed in Core.runnable, stalled or unloaded
+	panics     streak
 	// soloFlushed is the last durable entry of a group that has one replica.
 	soloFlushed uint64
 
@@ -135,6 +136,7 @@ func (c *Core) Replay(change *Change) error {
 	r.applyTo(change.Commit)
 	r.soloFlushed = r.applied
 	r.restoreMembership(change)
+	c.squashSome()
 	return c.Err()
 }
 
@@ -170,7 +172,7 @@ func (r *replica) appendChange(data []byte, after position, entries []entry, com
 func (r *replica) mark() []byte {
 	var membership []byte
 	if r.raft != nil {
-		membership = r.raft.membership.appendTo(nil)
+		membership = r.raft.membership.AppendTo(nil)
 	}
 	return r.appendChange(nil, r.log.at(r.applied), r.log.after(r.applied), r.applied, membership)
 }
@@ -181,7 +183,7 @@ func (r *replica) append(after uint64, entries []entry, commit uint64) {
 	r.touch()
 	var membership []byte
 	if s := r.raft; s != nil && s.storedEpoch != s.membership.Epoch {
-		membership, s.storedEpoch = s.membership.appendTo(nil), s.membership.Epoch
+		membership, s.storedEpoch = s.membership.AppendTo(nil), s.membership.Epoch
 	}
 	at := r.log.at(after)
 	r.log.replace(after, entries)
@@ -231,8 +233,12 @@ func (r *replica) applyTo(index uint64) {
 		if r.leadership != nil {
 			r.leadership.applied(e)
 		}
+		if r.raft != nil {
+			r.raft.digestIfAsked()
+		}
 	}
 	if r.raft != nil {
+		r.raft.storeHistory()
 		r.raft.trim(r.applied, r.core.allowance(r.core.RetainBytes))
 	} else {
 		r.log.trim(r.applied, 0)
@@ -246,6 +252,7 @@ func (r *replica) apply(e *entry) error {
 			return r.raft.note(e.membership())
 		}
 	}
+	r.core.squasher.applied += len(e.Data)
 	prefetch.Slice(e.Data) // It is checked from one length to the next.
 	tapped, err := r.data.ApplyAndFind(e.Data, r.core.Tap.Key)
 	r.core.Tap.applied(r, tapped)

@@ -150,7 +150,7 @@ func (s *raftGroup) onHeartbeatReply(p *progress) {
 // countCommit commits what a majority has flushed. The leader's own disk need not be among them.
 func (s *raftGroup) countCommit() {
 	// An earlier leader's entry can still be overwritten, however many hold it.
-	if index := s.membership.agreed(s.matched); index > s.applied && s.log.at(index).Term == s.term {
+	if index := s.membership.Agreed(s.matched); index > s.applied && s.log.at(index).Term == s.term {
 		s.commit(index)
 	}
 }
@@ -161,7 +161,7 @@ func (s *raftGroup) tickLeader() {
 	s.silence = 0
 	if s.ticks >= g.countAt {
 		g.countAt = s.ticks + electionTicks
-		if !s.membership.majority(func(machine int) bool { return machine == s.core.Self || g.progressOf(machine).active }) {
+		if !s.membership.Majority(func(machine int) bool { return machine == s.core.Self || g.progressOf(machine).active }) {
 			s.become(following, s.term, Nobody)
 			return
 		}

@@ -3,7 +3,7 @@ package core
 import (
 	"slices"
 
-	"harborlane.example/spliced/internal/groups/group"
+	"harborlane.example/spliced/internal/contract/group"
 )
 
 // strides is what an event costs each priority. While all three have groups waiting, the urgent ones get three

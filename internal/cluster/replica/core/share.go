@@ -6,15 +6,16 @@ import (
 	"slices"
 	"time"
 
-	"harborlane.example/spliced/internal/curve"
+	"harborlane.example/spliced/internal/crypto/curve"
 )
 
 // A turn has one flush and one packet for each machine, however many groups and threads take part. Its two
 // long parts, the Steps and their effects, touch nothing but their own leadership. So they are dealt into
 // shares for other threads, if there is enough to do. See journal/quiet-hub.md.
 const (
-	// A share of Steps takes about shareTime or more. A shorter one would leave the vector lanes empty.
-	shareTime = 3 * time.Millisecond
+	// A share of Steps takes about shareTime or more. A shorter one would leave the vector lanes empty. Shares are
+	// this short only while a thread is idle.
+	shareTime = 1500 * time.Microsecond
 	// An App that is behind has about this many events' work besides its inbox.
 	backlogEvents = 64
 	// A share of effects has about shareEffects or more, which repay the waking of a thread.
@@ -90,24 +91,19 @@ func (c *Core) each(shares []share, run func(share)) (took time.Duration) {
 
 // stepShare runs Steps side by side on one curve batch.
 func (c *Core) stepShare(s share, batch *curve.Batch, yields bool) {
-	left, tasks := len(s.leaderships), len(s.leaderships)
 	if yields {
-		tasks++
+		// With Steps on every thread, the log, the mesh and the followers would wait for a share to end.
+		batch.PauseWith(c.Yielder())
+		defer batch.PauseWith(nil)
 	}
-	batch.Each(tasks, func(i int) {
-		if i < len(s.leaderships) {
-			s.leaderships[i].curve.Join(batch)
-			s.leaderships[i].step()
-			left--
-			return
-		}
-		// With Steps on every thread, the log, the sockets and the followers would wait for the turn to end.
-		for yield := c.Yielder(); left > 0; {
-			yield()
-			batch.Wait()
-		}
+	batch.Each(len(s.leaderships), func(i int) {
+		s.leaderships[i].curve.Join(batch)
+		s.leaderships[i].step()
 	})
 }
+
+// light reports whether a share is too short to keep anybody waiting.
+func (c *Core) light(s share) bool { return s.weight < c.cost.within(shareTime) }
 
 // work guesses what the next Step has to do, in events.
 func (g *leadership) work() int {

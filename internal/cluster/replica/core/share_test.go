@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"harborlane.example/spliced/internal/cluster/store"
 )
 
 // waiting returns a cluster's Core whose groups have so many events each, which take so long.
@@ -49,4 +51,38 @@ func TestSharesAreEvenAndWorthAThread(t *testing.T) {
 	require.Equal(t, []int{150}, weights(1, 10))
 	require.Equal(t, []int{50, 50, 50}, weights(8, 50))
 	require.Equal(t, []int{50, 40, 30, 30}, weights(4, 10))
+}
+
+// counter counts what a Core hands over.
+type counter struct {
+	Outside
+	appends, sends int
+}
+
+func (c *counter) Append([][]byte, func()) { c.appends++ }
+func (c *counter) Send(int, [][]byte)      { c.sends++ }
+
+func TestRecordsWaitALittleForStepsThatAreRunning(t *testing.T) {
+	began, out, running := time.Unix(1e9, 0), new(counter), new(errand)
+	c := New(Config{Machines: 3, Threads: 2, DB: new(store.DB), Outside: out})
+	c.errands, c.gathered = []*errand{running}, began
+	handsOver := func(after time.Duration, own bool) bool {
+		*out = counter{}
+		c.outbox.add(1, []byte("record"))
+		if w := c.nextWrite(); !own {
+			w.packets.add(2, []byte("acknowledgement"))
+		}
+		if wake := c.Run(began.Add(after)); out.appends == 0 {
+			require.Equal(t, c.gathered.Add(gatherTime), wake)
+		}
+		require.Equal(t, out.appends, out.sends)
+		return out.appends > 0
+	}
+	require.False(t, handsOver(gatherTime/2, true))
+	require.True(t, handsOver(gatherTime, true))
+	require.False(t, handsOver(gatherTime+1, true), "each wait counts from the last write")
+	require.True(t, handsOver(gatherTime+2, false), "an acknowledgement never waits")
+	require.True(t, handsOver(-time.Hour, true), "the clock has been set back")
+	c.errands = nil
+	require.True(t, handsOver(-time.Hour, true), "no Step is running")
 }

@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"slices"
 	"time"
+
+	"harborlane.example/spliced/internal/cluster/replica/core/rejoin"
 )
 
 // The sideline. The restart rule waits for every member, since a record may be on only the absent disk and
@@ -19,16 +21,12 @@ import (
 // Only a group of three sidelines. A larger one has the fence, which gives up nothing.
 
 const (
-	// SidelineAfter is how long a member may be silent. It is long, because one that is only cut off could
-	// have come back to make a majority.
-	SidelineAfter = 10 * time.Second
+	// SidelineAfter is how long a member may be silent.
+	SidelineAfter = rejoin.SidelineAfter
 	// sidelineStoppedAfter is for one whose process has ended, which could not: it has to hear from all first.
 	sidelineStoppedAfter = time.Second
 	// missTicks is the silence after which a member no longer says that it hears another.
 	missTicks = 16
-	// sidelineGraceTicks is how long two that have both restarted still listen for the sidelined one, who
-	// may know that both their disks are old. They wait for one that answers.
-	sidelineGraceTicks = 60
 )
 
 // SetStopped says whether another machine's process seems to have ended. It affects only how soon
@@ -71,9 +69,9 @@ func (s *raftGroup) waive() {
 	}
 }
 
-// ripenWaiver runs at each tick.
-func (s *raftGroup) ripenWaiver() {
-	if s.waiver == waiverOrdered && (s.stalled() || s.missesPartner(spareTicks) || s.ticks-s.ordered >= spareTicks) {
+// activateWaiver runs at each tick.
+func (s *raftGroup) activateWaiver() {
+	if s.waiver == waiverOrdered && (s.stalled() || s.missesPartner(rejoin.SpareTicks) || s.ticks-s.ordered >= rejoin.SpareTicks) {
 		s.waiver = waiverGiven
 	}
 }
@@ -86,7 +84,7 @@ func (s *raftGroup) useWaiver(from int) {
 	for _, sidelined := range []int{s.membership.Sidelined(), s.proposed.Sidelined()} {
 		if sidelined == from || sidelined == s.core.Self {
 			s.waiver = waiverUsed
-			s.bequeathTouch()
+			s.storeTouch()
 		}
 	}
 }
@@ -99,34 +97,6 @@ func (s *raftGroup) doubtsSideline() bool {
 	}
 	next := s.proposedMembership()
 	return s.waiver == waiverUsed || next.Has(sidelined) && next.Sidelined() != sidelined
-}
-
-// dispensable returns the member whose report the restart rule can do without, or Nobody.
-func (s *raftGroup) dispensable() int {
-	sidelined, joined := s.membership.Sidelined(), false
-	if sidelined == Nobody {
-		return s.spared()
-	}
-	for machine, r := range s.polling.reports {
-		if machine == sidelined {
-			continue
-		}
-		if r.DoubtsSideline {
-			return Nobody
-		}
-		joined = joined || r.Joined && slices.Contains(s.membership.Voters.List(), machine)
-	}
-	mayReport := s.polling.ticks < sidelineGraceTicks || s.core.reach[sidelined] == Answering
-	switch {
-	case sidelined == s.core.Self:
-		return Nobody
-	case s.vouched(), s.polling.whose(func(r *report) bool { return !r.bad(s.polling.floor()) })(sidelined): // A bad disk shows no override.
-	case len(s.doubtful()) > 0: // That disk may have been the only one of the two to know of an override.
-		return Nobody
-	case !joined && mayReport:
-		return Nobody
-	}
-	return sidelined
 }
 
 // noteSpoken takes any packet. A machine that cannot hear is of no more use than one that is silent.
@@ -187,7 +157,7 @@ func (s *raftGroup) considerSideline(absent int) {
 		return
 	}
 	s.core.Log.Warn("sidelined a silent machine", "group", s.id, "machine", absent)
-	s.change(s.membership.sidelining(absent))
+	s.change(s.membership.Sidelining(absent))
 }
 
 // considerRecall ends the sideline once either of the two hears the machine. It need not have caught up:
@@ -199,17 +169,15 @@ func (s *raftGroup) considerRecall(sidelined int) {
 	// A recall that the partner never gets would make its restart wait.
 	if s.waiver == waiverUsed || heard && s.ticks < s.contact(partner).heardUntil {
 		s.core.Log.Info("recalled a machine", "group", s.id, "machine", sidelined)
-		s.change(s.membership.recalled())
+		s.change(s.membership.Recalled())
 	}
 }
 
 // partner returns the replica that is neither this one nor another.
-func (s *raftGroup) partner(other int) int {
-	return s.membership.Voters.List()[slices.IndexFunc(s.membership.Voters.List(), func(m int) bool { return m != other && m != s.core.Self })]
-}
+func (s *raftGroup) partner(other int) int { return s.membership.Voters.Third(s.core.Self, other) }
 
 // enquire keeps asking a member for its report, and returns the last one while that is fresh.
-func (s *raftGroup) enquire(machine int) *report {
+func (s *raftGroup) enquire(machine int) *rejoin.Report {
 	if s.ticks%noticeTicks == 0 {
 		s.question(machine, 0)
 	}

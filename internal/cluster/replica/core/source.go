@@ -21,7 +21,9 @@ const (
 )
 
 type source struct {
-	piece piece // the last one sent, in case it was lost
+	piece piece // the last one made
+	// made has the last few by their numbers, in case any was lost.
+	made [maxPiecesAhead]piece
 	// at is the last applied entry that the receiver has been sent.
 	at       uint64
 	phase    sourcePhase
@@ -91,9 +93,12 @@ func (s *raftGroup) openSource(f *fetch) *source {
 		return nil
 	}
 	src := &source{at: s.applied, piece: piece{Nonce: f.Nonce, Origin: s.core.rand.Uint64(), Number: -1, Snapshot: !ok, Fork: s.forkAfter(f.Applied.Term)}}
-	if ok {
+	switch {
+	case ok:
 		s.endWithEntries(src, after)
-	} else {
+	case f.DefersHistory:
+		src.phase, src.snapshot = sendingKeys, s.data.SnapshotWithoutHistory()
+	default:
 		src.phase, src.snapshot = sendingKeys, s.data.Snapshot()
 	}
 	return src
@@ -127,13 +132,22 @@ func (s *raftGroup) onFetch(from int, f *fetch) error {
 	if f.Hold {
 		return nil
 	}
-	if f.Piece > src.piece.Number+1 { // A late first request has begun the copy again.
-		s.tell(from, piecePacket, &piece{Nonce: f.Nonce, Number: f.Piece, Refused: true})
-	} else if f.Piece == src.piece.Number+1 {
+	for ahead := f.Piece - src.piece.Number; 0 < ahead && ahead <= maxPiecesAhead && !src.piece.Final; ahead-- {
 		s.nextPiece(src)
+		src.made[src.piece.Number%maxPiecesAhead] = src.piece
 	}
-	if f.Piece == src.piece.Number {
-		s.tell(from, piecePacket, &src.piece)
+	if f.Piece > src.piece.Number {
+		// A late first request has begun the copy again. Or the receiver has asked past the end, and never gets to this answer.
+		s.tell(from, piecePacket, &piece{Nonce: f.Nonce, Number: f.Piece, Refused: true})
+		return nil
+	}
+	if s.withholds(&src.piece, f) {
+		// A refusal of the first piece would only have it asked for again. After an empty one, the next is refused. No
+		// later piece may be empty, since those after it may already have left.
+		s.closeSource(from)
+		s.tell(from, piecePacket, &piece{Nonce: f.Nonce, Origin: src.piece.Origin, Number: f.Piece, Refused: f.Piece > 0})
+	} else if i := slices.IndexFunc(src.made[:], func(p piece) bool { return p.Number == f.Piece && p.Origin == src.piece.Origin }); i >= 0 {
+		s.tell(from, piecePacket, &src.made[i])
 	}
 	return nil
 }
@@ -150,7 +164,7 @@ func (s *raftGroup) nextPiece(src *source) {
 			}
 			return
 		}
-		src.phase = sendingLastRecords
+		src.phase, p.LacksHistory = sendingLastRecords, src.snapshot.Skipped()
 	}
 	if src.phase != sendingEntries {
 		applied, _ := firstEntries(s.log.after(src.at)[:s.applied-src.at], windowBytes)

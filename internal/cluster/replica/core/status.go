@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+
+	"harborlane.example/spliced/internal/cluster/replica/core/rejoin"
 )
 
 // Role is what a machine is doing for a group.
@@ -32,12 +34,16 @@ type Status struct {
 	Membership Membership
 	// Home is the member that is first in line to lead.
 	Home int
-	// Behind has the members that do not keep up, and Load the bytes of records a second, by the
+	// Behind has the members that do not keep up or lack the penalty history, and Load the bytes of records a second, by the
 	// leader's last word.
 	Behind []int
 	Load   int
 	// Empty is set by the Host, for a shard that has no slots.
 	Empty bool
+	// Damaged says that this machine's rows of the group cannot be trusted, and have yet to be discarded and cut out.
+	Damaged bool
+	// LacksHistory says that the replica has yet to backfill its penalty history, and so neither leads nor punishes.
+	LacksHistory bool
 	// Reason says what the group waits for on this machine. It is empty if all is well.
 	Reason string
 	// Blocked says that the group has stopped, and that this machine knows no safe way on without a
@@ -66,7 +72,7 @@ func (r *replica) status() Status {
 	s := r.raft
 	if s != nil {
 		status.Membership = *cmp.Or(s.unfinished, &s.membership) // Until another knows, the group needs the machine that has left.
-		status.Home = status.Membership.Home(r.id, r.core.Machines)
+		status.Home = Home(status.Membership, r.id, r.core.Machines)
 		if s.news.Term == r.leaderTerm {
 			status.Behind, status.Load = s.news.Behind, s.news.Load
 		} else {
@@ -83,15 +89,29 @@ func (r *replica) status() Status {
 		status.Role = Elsewhere
 	case s.polling != nil:
 		status.Role, status.Reason = Waiting, s.waiting()
-		status.Blocked = r.leader == Nobody && s.waited > sidelineGraceTicks
+		status.Blocked = r.leader == Nobody && s.waited > rejoin.GraceTicks
 	case s.state == outside:
 		status.Role, status.Reason = Copying, s.waiting()
 	case s.benched() && r.leader == Nobody:
-		status.Reason, status.Blocked = "no leader: the group has a row that cannot be decoded; see the log", true
+		status.Reason, status.Blocked = "no leader: the group has a row that cannot be decoded, or keeps panicking; see the log", true
 	case s.stranded() != "":
-		status.Reason, status.Blocked = s.stranded(), s.missesPartner(sidelineGraceTicks)
+		status.Reason, status.Blocked = s.stranded(), s.missesPartner(rejoin.GraceTicks)
 	case s.sidelines(r.core.Self):
 		status.Reason = "this machine was silent, and has no say until the others recall it"
+	}
+	status.LacksHistory = r.lacksHistory() && status.Role != Elsewhere
+	if status.LacksHistory && status.Reason == "" {
+		status.Reason = "this machine votes, but does not lead until it has copied the penalty history from one that has all of it"
+	}
+	status.Damaged = r.damaged() && status.Role != Elsewhere
+	if status.Damaged && !status.Blocked {
+		status.Reason = "this machine's copy is damaged, and is replaced once the other machines of all its damaged groups are running and in step"
+		if !r.data.Damaged() {
+			status.Reason = "this machine's rows differ from those of a majority, so it does not lead; find out which are right before you empty any machine"
+		}
+	}
+	if r.unsound() && r.leadership != nil && r.ticks-r.leadership.since > stalledTicks {
+		status.Blocked = true
 	}
 	return status
 }
@@ -100,7 +120,7 @@ func (r *replica) status() Status {
 func (s *raftGroup) waiting() string {
 	switch {
 	case s.polling != nil:
-		return s.hindrance()
+		return s.rule().Hindrance()
 	case s.copying != nil && s.copying.queued:
 		return fmt.Sprintf("waiting for its turn to catch up from machine %d", s.copying.from)
 	case s.copying != nil:

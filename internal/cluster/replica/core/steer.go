@@ -3,6 +3,8 @@ package core
 import (
 	"slices"
 	"time"
+
+	"harborlane.example/spliced/internal/cluster/replica/core/terms"
 )
 
 // WishKind is what a Wish asks for.
@@ -44,13 +46,6 @@ func (c *Core) Steer(w Wish) {
 	}
 }
 
-// Prepare does ahead of a handover what this machine would otherwise do before its first Step as the group's leader.
-func (c *Core) Prepare(id GroupID) {
-	if r := c.groups[id]; r != nil && r.leadership == nil {
-		r.data.Index()
-	}
-}
-
 func (s *raftGroup) onWish(_ int, w *Wish) error {
 	s.grant(w)
 	return nil
@@ -61,12 +56,12 @@ func (s *raftGroup) grant(w *Wish) {
 		return
 	}
 	switch {
-	case w.Kind == MoveReplica && s.membership.canMove(w.From, w.To) && (w.To != Nobody || s.canDrop(w.From)):
+	case w.Kind == MoveReplica && s.membership.CanMove(w.From, w.To) && (w.To != Nobody || s.canDrop(w.From)):
 		s.core.Log.Info("moving a replica", "group", s.id, "from", w.From, "to", w.To)
-		s.change(s.membership.begun(w.From, w.To))
-	case w.Kind == CancelMove && s.membership.learning():
+		s.change(s.membership.Begun(w.From, w.To))
+	case w.Kind == CancelMove && s.membership.Learning():
 		s.core.Log.Info("cancelling a move", "group", s.id, "to", s.membership.In)
-		s.change(s.membership.cancelled())
+		s.change(s.membership.Cancelled())
 	case w.Kind == MoveLead && s.canInherit(w.To) && !s.conditionOf(w.To).Unfit:
 		s.handOver(w.To)
 		if w.Slow {
@@ -75,10 +70,10 @@ func (s *raftGroup) grant(w *Wish) {
 	}
 }
 
-// canDrop reports whether most of the other voters are in step. A removal cannot be cancelled, and needs their majority from its first entry.
+// canDrop reports whether most of the other voters are full copies. A removal cannot be cancelled, and needs their majority from its first entry.
 func (s *raftGroup) canDrop(machine int) bool {
 	rest := s.membership.Voters.Replace(machine, Nobody)
-	return len(slices.DeleteFunc(rest.List(), func(voter int) bool { return !s.inStep(voter) })) >= rest.Majority()
+	return len(slices.DeleteFunc(rest.List(), func(voter int) bool { return !s.isFullCopy(voter) })) >= rest.Majority()
 }
 
 // settled reports whether this replica leads, knows every change of membership that can have been
@@ -90,7 +85,7 @@ func (s *raftGroup) settled() bool {
 func (s *raftGroup) change(next Membership) {
 	s.leadership.proposed++
 	s.leadership.change = s.leadership.proposed
-	s.propose(entry{Membership: next.appendTo(nil)})
+	s.propose(entry{Membership: next.AppendTo(nil)})
 }
 
 // steer is the leader's part in a move, at each tick.
@@ -99,20 +94,20 @@ func (s *raftGroup) steer() {
 	case g != nil && g.handover != nil:
 		s.watchHandover()
 	case !s.settled():
-	case s.retiring || s.membership.Out == s.core.Self:
+	case s.retiring || s.membership.Out == s.core.Self || s.unsound():
 		s.handOver(s.bestHeir(s.canInherit))
 	case s.core.fitness.ailing() && slices.ContainsFunc(goal.List(), s.relieves):
 		s.handOver(s.bestHeir(s.relieves))
-	case s.membership != s.membership.renewed(era(s.term)):
+	case s.membership != s.membership.Renewed(terms.Era(s.term)):
 		// A machine with no replica may remember a change that was lost, and would ignore the next.
-		s.change(s.membership.renewed(era(s.term)))
+		s.change(s.membership.Renewed(terms.Era(s.term)))
 	case s.membership.Joint:
 		s.core.Log.Info("moved a replica", "group", s.id, "from", s.membership.Out, "to", s.membership.In)
-		s.change(s.membership.finished())
+		s.change(s.membership.Finished())
 	case s.membership.Moving() && goal.Len() > MinReplicas && s.membership.Sidelined() != Nobody:
-		s.change(s.membership.cancelled()) // A sideline holds only among three.
+		s.change(s.membership.Cancelled()) // A sideline holds only among three.
 	case s.membership.Moving() && s.inStep(s.membership.In):
-		s.change(s.membership.promoted())
+		s.change(s.membership.Promoted())
 	}
 	if s.settled() && !s.membership.Joint {
 		s.mindSideline()
@@ -125,7 +120,7 @@ func (s *raftGroup) inStep(machine int) bool {
 }
 
 func (s *raftGroup) canInherit(machine int) bool {
-	return machine != s.core.Self && s.membership.votes(machine) && s.inStep(machine)
+	return machine != s.core.Self && s.membership.Votes(machine) && s.isFullCopy(machine)
 }
 
 // bestHeir draws among the fittest machines that stay, so that no one of them inherits every group.
@@ -134,7 +129,7 @@ func (s *raftGroup) bestHeir(suits func(machine int) bool) int {
 	first := int(s.core.rand.Uint64() % uint64(len(goal)))
 	for i := range goal {
 		machine := goal[(first+i)%len(goal)]
-		if suits(machine) && (best == Nobody || s.conditionOf(machine).compare(s.conditionOf(best)) < 0) {
+		if suits(machine) && (best == Nobody || compareConditions(s.conditionOf(machine), s.conditionOf(best)) < 0) {
 			best = machine
 		}
 	}
@@ -162,7 +157,7 @@ func (s *raftGroup) handOver(heir int) {
 // handoverDeadline allows for a flush under way and the next, on the slowest disk that is needed for a majority.
 // The round trip is not known, so the rest doubles with each handover that has run out of time.
 func (s *raftGroup) handoverDeadline() int {
-	wait := s.membership.agreed(func(machine int) uint64 {
+	wait := s.membership.Agreed(func(machine int) uint64 {
 		switch {
 		case machine == s.core.Self:
 			return uint64(s.core.fitness.condition().DiskWait)

@@ -18,10 +18,10 @@ type vacancy struct {
 // keep the others from a majority by itself, so they would split the vote.
 const successionTicks = 2
 
-// Heirs returns the other voters than the leader. If it dies, the first takes over unless its log is the
+// Heirs returns the other voters than the leader. If it dies, the first takes over, by way of another if its log is the
 // shorter. A founder's groups take turns, so that each of their followers inherits as many.
 // Those in the leader's zone come last, since they may die with it. zones has each machine's, or is nil.
-func (c Membership) Heirs(id GroupID, leader, founders int, zones []string) []int {
+func Heirs(c Membership, id GroupID, leader, founders int, zones []string) []int {
 	var far, near []int
 	for _, machine := range c.Voters.List() {
 		switch {
@@ -50,7 +50,7 @@ func (c *Core) SetZones(zones []string) { c.zones = zones }
 
 // placeInLine is this replica's among the heirs of the leader that it misses.
 func (s *raftGroup) placeInLine() int {
-	return slices.Index(s.membership.Heirs(s.id, s.vacancy.leader, s.core.Machines, s.core.zones), s.core.Self)
+	return slices.Index(Heirs(s.membership, s.id, s.vacancy.leader, s.core.Machines, s.core.zones), s.core.Self)
 }
 
 // Miss says that another machine has no pulse. It should be repeated every tick or so while that lasts.
@@ -88,6 +88,22 @@ func (s *raftGroup) succeeds() bool {
 	return s.vacancy.term == s.term && s.leader == Nobody && s.mayLead() && s.core.fitness.reluctance() == 0
 }
 
+// passOn has a successor give the group to an earlier heir, before it loads. A machine that dies in mid-turn leaves one follower
+// with the longest log of all its groups. That one would load them all, and redirect all their peers, who dial the first heir.
+func (s *raftGroup) passOn() {
+	if s.invited || s.vacancy.term+1 != s.term || s.vacancy.term == 0 || s.membership.Moving() {
+		return
+	}
+	for _, heir := range Heirs(s.membership, s.id, s.vacancy.leader, s.core.Machines, s.core.zones) {
+		if heir == s.core.Self {
+			return
+		} else if s.canInherit(heir) && compareConditions(s.conditionOf(heir), condition{}) == 0 {
+			s.handOver(heir)
+			return
+		}
+	}
+}
+
 // precedes reports whether to ignore a pre-vote, because this replica is first in line and its log is as
 // good. If each heir granted the other's, they would split the vote. It gives way once Raft's own
 // timer would have run out, in case it cannot be heard.
@@ -95,5 +111,5 @@ func (s *raftGroup) precedes(theirs position) bool {
 	if !s.succeeds() || s.silentTicks(s.vacancy.leader) > electionTicks {
 		return false
 	}
-	return s.placeInLine() == 0 && s.log.last().compare(theirs) >= 0
+	return s.placeInLine() == 0 && s.log.last().Compare(theirs) >= 0
 }

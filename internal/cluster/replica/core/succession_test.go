@@ -37,7 +37,7 @@ func TestAMissedLeaderIsSucceededByItsFirstHeirs(t *testing.T) {
 		w.bereave()
 		after := w.machines[1].life.core.Status()
 		for group, heir := range map[int]int{0: 1, 3: 2} {
-			require.Equal(t, heir, before[group].Membership.Heirs(before[group].ID, 0, 3, nil)[0])
+			require.Equal(t, heir, core.Heirs(before[group].Membership, before[group].ID, 0, 3, nil)[0])
 			require.Equal(t, heir, after[group].Leader, "seed %d", seed)
 			require.Equal(t, before[group].Term+1, after[group].Term, "the vote was not split")
 		}
@@ -45,13 +45,18 @@ func TestAMissedLeaderIsSucceededByItsFirstHeirs(t *testing.T) {
 	}
 }
 
-func TestTheSecondHeirSucceedsIfItsLogIsLonger(t *testing.T) {
+func TestTheSecondHeirSucceedsIfItsLogIsLongerAndPassesTheGroupOn(t *testing.T) {
 	for seed := range uint64(10) {
 		w := running(t, seed, 1)
 		w.cut[[2]int{0, 1}] = true
 		require.True(t, w.run(beat, w.call(w.machines[0], w.groups[0], &write{1})))
+		before := w.machines[1].life.core.Status()[0]
 		w.bereave()
-		require.Equal(t, 2, w.machines[1].life.core.Status()[0].Leader, "seed %d", seed)
+		require.True(t, w.run(2*beat, w.call(w.machines[1], w.groups[0], &write{1})))
+		after := w.machines[1].life.core.Status()[0]
+		require.Equal(t, 1, after.Leader, "seed %d", seed)
+		require.Equal(t, before.Term+2, after.Term)
+		require.Equal(t, 2, w.seen["leaderships"], "the second heir did not load it")
 	}
 }
 

@@ -47,8 +47,8 @@ func (s *raftGroup) checkTouch() {
 	}
 }
 
-// bequeathTouch runs at each tick in Raft, and before a waiver is first used. Only beside a sideline has the next process any use for it.
-func (s *raftGroup) bequeathTouch() {
+// storeTouch runs at each tick in Raft, and before a waiver is first used. Only beside a sideline has the next process any use for it.
+func (s *raftGroup) storeTouch() {
 	var heard time.Time
 	if s.inTouch.kept && s.membership.Sidelined() != Nobody && !s.doubtsSideline() {
 		heard = s.inTouch.heard
@@ -57,21 +57,6 @@ func (s *raftGroup) bequeathTouch() {
 		w.NoteTouch(s.id.Index, heard)
 		s.inTouch.noted = heard
 	}
-}
-
-// inheritsTouch reports whether this replica is intact, and was in touch too lately to have been passed over since.
-func (s *raftGroup) inheritsTouch() bool {
-	w := s.core.lastWord
-	return w != nil && w.Intact(s.id.Index) && w.OutOfTouch(s.id.Index, s.core.now) < aloneAfter &&
-		s.membership.Sidelined() != Nobody && !slices.Contains(s.doubtful(), s.core.Self)
-}
-
-// vouched reports whether a voter other than the sidelined one has all that it ever flushed, and cannot have been passed over.
-func (s *raftGroup) vouched() bool {
-	return s.inheritsTouch() || slices.ContainsFunc(s.membership.Voters.List(), func(machine int) bool {
-		r := s.polling.reports[machine]
-		return r != nil && machine != s.membership.Sidelined() && r.Joined && r.Vouches
-	})
 }
 
 // answerQuestions runs once the Core knows the time. Its inputs come before that, perhaps at the end of a long freeze.

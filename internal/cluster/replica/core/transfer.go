@@ -1,15 +1,21 @@
 package core
 
-import "harborlane.example/spliced/internal/cluster/store"
+import (
+	"harborlane.example/spliced/internal/base/format"
+	"harborlane.example/spliced/internal/cluster/store"
+)
 
 // A replica that is behind copies another's log outside Raft, with a snapshot in front if that log
-// no longer reaches back far enough. It asks for one piece at a time, and for the next only when
-// the last is stored. Unless they are brief, only a few copies run at once. So they take what the network, the disk and
+// no longer reaches back far enough. It asks for a few pieces at a time, and for more only as
+// those are stored. Unless they are brief, only a few copies run at once. So they take what the network, the disk and
 // both Cores have to spare. Nothing of the replica's own changes until it has the whole copy.
 
 const (
 	// maxLongCopies is how many a Core receives at once.
 	maxLongCopies = 2
+	// A copy may have one more piece on its way for each that comes within promptTicks, up to maxPiecesAhead. On a slow link
+	// they would only queue, and be asked for again.
+	maxPiecesAhead, promptTicks = 4, 3
 	// A fetch is repeated after refetchTicks, and then after twice as long each time, up to slowestRefetchTicks.
 	refetchTicks, slowestRefetchTicks = 20, 160
 	// A copy is broken off after this much silence, unless its source's machine answers.
@@ -30,6 +36,8 @@ type fetch struct {
 	// Brief asks for the copy only if it is one small piece, and Hold only that the source keep it.
 	Brief bool `cbor:"5,keyasint"`
 	Hold  bool `cbor:"6,keyasint"`
+	// DefersHistory asks that a snapshot leave out the penalty history.
+	DefersHistory bool `cbor:"7,keyasint,omitzero"`
 }
 
 type piece struct {
@@ -48,6 +56,8 @@ type piece struct {
 	Final  bool     `cbor:"9,keyasint"`
 	After  position `cbor:"10,keyasint"`
 	Commit uint64   `cbor:"11,keyasint"`
+	// LacksHistory says, in the Final piece, that the snapshot has left some out.
+	LacksHistory bool `cbor:"12,keyasint,omitzero"`
 }
 
 // copying is the receiving end.
@@ -67,7 +77,12 @@ type copying struct {
 	state   *store.Replacement
 	entries []entry
 	bytes   int
-	storing bool
+	// fetch.Piece is the next to take. Those below asked have been asked for, and early has any that have overtaken it.
+	asked, window int
+	early         map[int]*piece
+	// storing counts the pieces that are being written, and complete says that the last has been taken.
+	storing  int
+	complete bool
 	// idle counts the ticks since the last piece, and the fetch is repeated at refetchAt.
 	idle, refetchAt int
 }
@@ -88,7 +103,7 @@ func (s *raftGroup) copyFrom(machine int, atLeast position) {
 	last, applied := s.log.last(), s.log.at(s.applied)
 	c := s.interrupted
 	if c == nil || c.from != machine || c.fetch.Last != last || c.fetch.Applied != applied {
-		c = &copying{from: machine, fetch: fetch{Nonce: s.core.rand.Uint64(), Last: last, Applied: applied, Brief: !s.trusted}}
+		c = &copying{from: machine, fetch: fetch{Nonce: s.core.rand.Uint64(), Last: last, Applied: applied, Brief: !s.trusted, DefersHistory: s.mayDeferHistory()}}
 	}
 	s.copying, s.interrupted, c.atLeast, c.idle = c, nil, atLeast, 0
 	if c.fetch.Brief {
@@ -126,17 +141,30 @@ func (s *raftGroup) endCopy() {
 	}
 }
 
+// fetchPiece begins a copy, or goes on with one that was interrupted.
 func (s *raftGroup) fetchPiece() {
 	c := s.copying
+	c.asked, c.window, c.early = c.fetch.Piece, 1, map[int]*piece{}
+	s.fetchMore()
+}
+
+func (s *raftGroup) fetchMore() {
+	c := s.copying
 	c.idle, c.refetchAt = 0, refetchTicks
-	s.tell(c.from, fetchPacket, &c.fetch)
+	for c.asked = max(c.asked, c.fetch.Piece); !c.complete && c.asked < c.fetch.Piece-c.storing+c.window; c.asked++ {
+		next := c.fetch
+		next.Piece = c.asked
+		s.tell(c.from, fetchPacket, &next)
+	}
 }
 
 func (s *raftGroup) tickCopy() {
 	c := s.copying
 	c.idle++
 	switch {
-	case c.storing:
+	case !c.fetch.DefersHistory && s.mayDeferHistory(): // The replica that this one replaces has been lost meanwhile.
+		s.abandonCopy()
+	case c.storing > 0:
 		if c.idle%refetchTicks == 0 {
 			s.tell(c.from, fetchPacket, &fetch{Nonce: c.fetch.Nonce, Piece: c.fetch.Piece, Hold: true})
 		}
@@ -147,6 +175,7 @@ func (s *raftGroup) tickCopy() {
 		s.abandonCopy()
 	case !c.queued && c.idle >= c.refetchAt:
 		c.refetchAt += min(c.refetchAt, slowestRefetchTicks)
+		c.asked = c.fetch.Piece + 1 // The later ones are probably lost too.
 		s.tell(c.from, fetchPacket, &c.fetch)
 	}
 }
@@ -161,35 +190,54 @@ func (s *raftGroup) abandonCopy() {
 
 func (s *raftGroup) onPiece(_ int, p *piece) error {
 	c := s.copying
-	if c == nil || c.storing || c.queued || p.Nonce != c.fetch.Nonce || p.Number != c.fetch.Piece {
+	if c == nil || c.queued || p.Nonce != c.fetch.Nonce || p.Number < c.fetch.Piece || p.Number >= c.fetch.Piece+maxPiecesAhead {
 		return nil
 	}
+	c.early[p.Number] = p
+	for s.copying == c && !c.complete && c.early[c.fetch.Piece] != nil {
+		next := c.early[c.fetch.Piece]
+		delete(c.early, c.fetch.Piece)
+		s.takePiece(next)
+	}
+	return nil
+}
+
+// takePiece is given each in its order.
+func (s *raftGroup) takePiece(p *piece) {
+	c := s.copying
 	switch {
 	case p.Refused && p.Number == 0:
 		if c.fetch.Brief {
 			s.queueCopy()
 		}
-		return nil
+		return
 	case p.Refused || p.Number > 0 && p.Origin != c.origin: // A repeated first request can make the source start again.
 		s.abandonCopy()
-		return nil
-	case p.Fork != nil && c.fetch.Applied.compare(*p.Fork) > 0:
+		return
+	case p.Fork != nil && c.fetch.Applied.Compare(*p.Fork) > 0:
 		s.core.fail(s.id, errDiverged)
-		return nil
+		return
+	case p.Snapshot && s.data.Outvoted(): // Its rows may be the only right ones, so it stays outside until the operator has chosen.
+		s.leave()
+		return
 	}
-	c.origin, c.idle, c.entries = p.Origin, 0, append(c.entries, p.Entries...)
+	if c.idle <= promptTicks && format.Has(format.PipelinedCopies) {
+		c.window = min(c.window+1, maxPiecesAhead)
+	} else {
+		c.window = 1
+	}
+	c.origin, c.idle, c.entries, c.complete = p.Origin, 0, append(c.entries, p.Entries...), p.Final
 	c.fetch.Piece++
 	proceed := func() {
-		c.storing = false
 		if p.Final {
 			s.install(p)
 		} else {
-			s.fetchPiece()
+			s.fetchMore()
 		}
 	}
-	if !p.Snapshot || c.state != nil && len(p.Records) == 0 {
+	if !p.Snapshot || c.state != nil && len(p.Records) == 0 && c.storing == 0 {
 		proceed()
-		return nil
+		return
 	}
 	if c.state == nil {
 		c.state = s.data.Replace()
@@ -197,9 +245,11 @@ func (s *raftGroup) onPiece(_ int, p *piece) error {
 	for _, record := range p.Records {
 		c.bytes += len(record)
 	}
-	c.storing = true
-	s.core.background(func() error { return c.state.Write(p.Records...) }, s.still(proceed))
-	return nil
+	c.storing++
+	s.core.background(func() error { return c.state.Write(p.Records...) }, s.still(func() {
+		c.storing--
+		proceed()
+	}))
 }
 
 // install takes the copy in place of the replica's own log, if it is ahead of that. A log that is
@@ -210,7 +260,7 @@ func (s *raftGroup) install(final *piece) {
 	if n := len(c.entries); n > 0 {
 		last = position{Term: c.entries[n-1].Term, Index: after.Index + uint64(n)}
 	}
-	if last.compare(s.log.last()) <= 0 || last.compare(c.atLeast) < 0 {
+	if last.Compare(s.log.last()) <= 0 || last.Compare(c.atLeast) < 0 {
 		s.abandonCopy()
 		return
 	}
@@ -229,6 +279,9 @@ func (s *raftGroup) install(final *piece) {
 	join := s.still(func() { s.join(c.eager) })
 	if final.Snapshot {
 		s.core.Log.Info("copied a group's state", "group", s.id, "from", c.from, "bytes", c.bytes)
+		if final.LacksHistory {
+			c.state.LacksHistory(after.Term, after.Index)
+		}
 		s.replaceState(c.state, after, c.entries, join)
 		return
 	}
@@ -240,9 +293,9 @@ func (s *raftGroup) install(final *piece) {
 
 // replaceState switches to a state that has been written in full, and calls then once that is durable.
 func (s *raftGroup) replaceState(state *store.Replacement, applied position, entries []entry, then func()) {
-	s.withdrawWord()
+	s.clearIntact()
 	s.reset(applied, entries)
-	s.replacing = true
+	s.replacing, s.backfill = true, backfill{storing: s.backfill.storing}
 	s.core.background(s.data.Adopt(state, s.mark()), func() {
 		s.replacing = false
 		s.storeMembership()

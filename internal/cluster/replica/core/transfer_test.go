@@ -132,3 +132,43 @@ func TestLateRequestsDoNotStopACopyForGood(t *testing.T) {
 	}
 	require.True(t, w.run(time.Minute, m.whole), m.status().Reason)
 }
+
+func TestACopyFromAfarHasSeveralPiecesOnTheirWay(t *testing.T) {
+	const pieces, oneWay = 32, 40 * time.Millisecond
+	w := stocked(t, 1, 1, pieces<<18)
+	var began time.Time
+	w.intercept = func(from, to int, packet []byte) bool {
+		if core.Fetched(packet) == 0 {
+			began = w.now
+		}
+		w.after(oneWay, func() { w.deliver(from, to, packet) })
+		return true
+	}
+	w.machines[2].job = time.Millisecond
+	w.machines[2].restartEmpty()
+	require.True(t, w.run(time.Minute, func() bool { return w.seen["copied a group's state"] > 0 }))
+	require.Less(t, w.now.Sub(began), pieces*2*oneWay/2, "in simulated time")
+}
+
+// The ledger checks the copy's keys once it leads.
+func TestACopyIsWholeHoweverItsPiecesAreLostOrOvertaken(t *testing.T) {
+	for seed := range uint64(4) {
+		w := stocked(t, seed, 1, 6<<20)
+		m := w.machines[2]
+		w.intercept = func(from, to int, packet []byte) bool {
+			if core.Fetched(packet) < 0 && !core.Bulk(packet) {
+				return false
+			}
+			for range []int{0, 1, 1, 1, 1, 1, 1, 1, 2, 2}[w.rand.IntN(10)] {
+				w.after(w.upTo(40*time.Millisecond), func() { w.deliver(from, to, packet) })
+			}
+			return true
+		}
+		w.load(5*time.Second, 2000)
+		m.restartEmpty()
+		require.True(t, w.run(2*time.Minute, func() bool { return m.whole() && len(m.status().Behind) == 0 }))
+		w.steer(core.MoveLead, 0, 2)
+		require.True(t, w.run(5*time.Second, func() bool { return m.status().Role == core.Leader }))
+		w.put(2)
+	}
+}

@@ -6,9 +6,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"harborlane.example/spliced/internal/base/codec"
 	"harborlane.example/spliced/internal/cluster/replica/core"
-	"harborlane.example/spliced/internal/codec"
-	"harborlane.example/spliced/internal/curve"
+	"harborlane.example/spliced/internal/crypto/curve"
 )
 
 func (l *ledger) misread() {

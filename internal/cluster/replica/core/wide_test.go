@@ -9,7 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"harborlane.example/spliced/internal/cluster/replica/core"
-	"harborlane.example/spliced/internal/groups/group"
+	"harborlane.example/spliced/internal/contract/group"
 )
 
 // These are the tests of groups with more than three voters.
@@ -249,7 +249,7 @@ func TestWideGroupsLoseNothing(t *testing.T) {
 func TestTheLeadersZoneInheritsLastAndTheOthersEvenly(t *testing.T) {
 	membership, inherited := core.Membership{Voters: core.VotersOf(0, 1, 2, 3, 4, 5)}, map[int]int{}
 	for index := range group.Index(48) {
-		heirs := membership.Heirs(core.GroupID{Index: index}, 0, 6, []string{"a", "a", "b", "b", "c", "c"})
+		heirs := core.Heirs(membership, core.GroupID{Index: index}, 0, 6, []string{"a", "a", "b", "b", "c", "c"})
 		require.Equal(t, 1, heirs[4])
 		inherited[heirs[0]]++
 	}

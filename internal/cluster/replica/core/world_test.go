@@ -13,7 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"harborlane.example/spliced/internal/cluster/replica/core"
-	"harborlane.example/spliced/internal/groups/group"
+	"harborlane.example/spliced/internal/contract/group"
 )
 
 // world runs machines in simulated time, from one seed.
@@ -36,6 +36,8 @@ type world struct {
 	errandTime time.Duration
 	// resizing has an upheaval add and remove replicas too.
 	resizing bool
+	// keepsHistory has most of the ledgers' keys be penalty history.
+	keepsHistory bool
 
 	cut  map[[2]int]bool
 	loss float64 // also the share of packets that are repeated, and of those that are very late

@@ -13,7 +13,7 @@ import (
 
 	"harborlane.example/spliced/internal/cluster/store"
 	"harborlane.example/spliced/internal/cluster/wal"
-	"harborlane.example/spliced/internal/groups/group"
+	"harborlane.example/spliced/internal/contract/group"
 )
 
 // The file is written whole at first, so that no later write can lack room. Its first page is:

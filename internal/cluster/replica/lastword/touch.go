@@ -4,7 +4,7 @@ import (
 	"math"
 	"time"
 
-	"harborlane.example/spliced/internal/groups/group"
+	"harborlane.example/spliced/internal/contract/group"
 )
 
 // After its first page, which is all that 0.4.0 knows, the file has for each group when it was last in touch:

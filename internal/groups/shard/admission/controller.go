@@ -35,8 +35,8 @@ const (
 type Report struct {
 	// InFlight counts its payments that are admitted and have not ended.
 	InFlight int
-	// Arrived counts the HTLCs that it has read.
-	Arrived int
+	// Arrived counts the HTLCs that it has read, and Committed the admitted ones that have become irrevocable.
+	Arrived, Committed int
 	// Waited is the total time for which so many Probes were queued.
 	Waited time.Duration
 	Probes int
@@ -61,6 +61,9 @@ type Status struct {
 
 // Controller is shared by the shards that one machine leads, since they share its processors. The zero value is ready for use.
 type Controller struct {
+	// NetworkWait, if set, says how long messages between machines are being queued.
+	NetworkWait func() time.Duration
+
 	mu      sync.Mutex
 	clients []*Client
 	limiter limiter
@@ -142,7 +145,7 @@ func (s *Client) Exchange(now time.Time, report Report) (status Status, decided 
 		r.client = s
 		c.queue.push(r, now)
 	}
-	c.limiter.observe(now, report, c.inFlight)
+	c.limiter.observe(now, report, c.inFlight, c.NetworkWait)
 	c.decide(now)
 	decided, s.decided = s.decided, nil
 	return Status{
@@ -175,9 +178,6 @@ func (c *Controller) decide(now time.Time) {
 		c.admissions.add(now, r.Payments, paceRatio*c.limiter.capacity())
 		r.Admitted, inFlight = true, inFlight+r.Payments
 		r.client.inFlight, r.client.decided = r.client.inFlight+r.Payments, append(r.client.decided, r)
-	}
-	if !c.queue.empty() {
-		c.limiter.period.limited = true
 	}
 	c.queue.expire(now, func(r *Request) {
 		r.client.decided = append(r.client.decided, r)

@@ -25,6 +25,12 @@ func TestASurgeKeepsTheMachineFullAndIsSoonOver(t *testing.T) {
 	}
 }
 
+func TestAQueueBetweenMachinesLimitsPaymentsToo(t *testing.T) {
+	m := scenario{length: 60 * second, offered: surge(2), speed: steady(1), inNetwork: true}.run()
+	assert.Greater(t, m.leanest(17, 35), 0.9)
+	assert.Less(t, m.p99(), 2*second)
+}
+
 func TestAShortBacklogIsServedInOrderOfAge(t *testing.T) {
 	for seed := range uint64(4) {
 		m := scenario{seed: seed, length: 60 * second, offered: between(0.75, 1.125, 15*second, 15*second), speed: steady(1)}.run()
@@ -75,7 +81,7 @@ func TestOneShortWaitDoesNotHideASecondOfLongOnes(t *testing.T) {
 		if i%standingPeriods != 0 {
 			r.Waited = second / 2
 		}
-		l.observe(epoch.Add(time.Duration(i+1)*periodLength), r, func(time.Time) int { return int(l.limit) })
+		l.observe(epoch.Add(time.Duration(i+1)*periodLength), r, func(time.Time) int { return int(l.limit) }, nil)
 	}
 	assert.Less(t, l.limit, 500.0)
 }

@@ -26,6 +26,16 @@ type payment struct {
 	stage              int
 	asking, granted    bool
 	payer              *Backoff
+	// from and to are the machines of its payer and its payee.
+	from, to *machine
+}
+
+// at is the machine of its next stage.
+func (p *payment) at() *machine {
+	if p.stage == 2 || p.stage == 4 || p.stage == 5 {
+		return p.to
+	}
+	return p.from
 }
 
 // scenario gives the load and the processor's speed over time, as multiples of the capacity.
@@ -36,18 +46,18 @@ type scenario struct {
 	// blackout is for how long from 20 s the network holds everything back.
 	blackout  time.Duration
 	noRetries bool
+	// inNetwork has the queue stand between the machines, where no probe passes.
+	inNetwork bool
 	// askCost, if set, replaces the usual one.
 	askCost float64
+	// others gives the speed of each further machine. Each machine is offered the same load.
+	others []func(time.Duration) float64
 }
 
-// model is a machine with a noisy processor, and payers who hear from it late and retry as it advises.
-type model struct {
-	scenario
-	rand   *rand.Rand
+// machine has a noisy processor.
+type machine struct {
 	client *Client
-	now    time.Duration
-	// later holds what is due in each tick.
-	later  [1 << 12][]func()
+	speed  func(time.Duration) float64
 	queue  []*payment
 	payers [modelPayers]Backoff
 	noise  float64
@@ -56,6 +66,16 @@ type model struct {
 	report Report
 	// told is whether payers have heard that they must ask.
 	limiting, told bool
+}
+
+// model is a hub, and payers who hear from it late and retry as it advises.
+type model struct {
+	scenario
+	rand     *rand.Rand
+	machines []*machine
+	now      time.Duration
+	// later holds what is due in each tick.
+	later [1 << 12][]func()
 
 	// These are by the second: successes when they end, first attempts that were refused, and requests.
 	paid, refused, asked [200]int
@@ -66,22 +86,41 @@ type model struct {
 }
 
 func (s scenario) run() *model {
-	m := &model{scenario: s, rand: rand.New(rand.NewPCG(s.seed, 0)), client: new(Controller).Join(), noise: 1}
+	m := &model{scenario: s, rand: rand.New(rand.NewPCG(s.seed, 0))}
+	for _, speed := range slices.Insert(s.others, 0, s.speed) {
+		c := &machine{client: new(Controller).Join(), speed: speed, noise: 1}
+		if s.inNetwork {
+			c.client.controller.NetworkWait = func() time.Duration { return m.wait(c) }
+		}
+		m.machines = append(m.machines, c)
+	}
 	for arrival := 0.0; m.now < s.length; m.now += tick {
-		for arrival += s.offered(m.now) * modelCapacity * tick.Seconds(); arrival > 0; arrival -= m.rand.ExpFloat64() {
-			m.try(&payment{due: m.now, payer: &m.payers[int(modelPayers*math.Pow(m.rand.Float64(), 2))]})
+		for arrival += s.offered(m.now) * m.capacity() * tick.Seconds(); arrival > 0; arrival -= m.rand.ExpFloat64() {
+			from := m.anyMachine()
+			m.try(&payment{due: m.now, payer: &from.payers[int(modelPayers*math.Pow(m.rand.Float64(), 2))], from: from, to: m.anyMachine()})
 		}
 		due := m.due(m.now)
 		for _, f := range *due {
 			f()
 		}
 		*due = (*due)[:0]
-		if speed := s.speed(m.now); speed > 0 {
-			m.work(speed)
+		for _, c := range m.machines {
+			if speed := c.speed(m.now); speed > 0 {
+				m.work(c, speed)
+			}
 		}
 	}
 	slices.Sort(m.admitted)
 	return m
+}
+
+func (m *model) capacity() float64 { return float64(modelCapacity * len(m.machines)) }
+
+func (m *model) anyMachine() *machine {
+	if len(m.machines) == 1 {
+		return m.machines[0]
+	}
+	return m.machines[m.rand.IntN(len(m.machines))]
 }
 
 func (m *model) due(at time.Duration) *[]func() { return &m.later[int(at/tick)%len(m.later)] }
@@ -92,7 +131,7 @@ func (m *model) after(least, most time.Duration, f func()) {
 }
 
 func (m *model) try(p *payment) {
-	p.tried, p.asking = m.now, m.told
+	p.tried, p.asking = m.now, p.from.told
 	if wait := p.payer.Wait(epoch.Add(m.now), m.now-p.due); p.asking && wait > 0 {
 		m.refuse(p, wait)
 	} else {
@@ -105,29 +144,37 @@ func (m *model) travel(p *payment) {
 	if m.now >= 20*time.Second {
 		held = max(20*time.Second+m.blackout-m.now, 0)
 	}
-	m.after(held+30*time.Millisecond, held+200*time.Millisecond, func() { p.queued, m.queue = m.now, append(m.queue, p) })
+	m.after(held+30*time.Millisecond, held+200*time.Millisecond, func() { m.enqueue(p) })
 }
 
-func (m *model) wait() time.Duration {
-	if len(m.queue) == 0 {
+func (m *model) enqueue(p *payment) {
+	c := p.at()
+	p.queued, c.queue = m.now, append(c.queue, p)
+}
+
+func (m *model) wait(c *machine) time.Duration {
+	if len(c.queue) == 0 {
 		return 0
 	}
-	return m.now - m.queue[0].queued
+	return m.now - c.queue[0].queued
 }
 
-func (m *model) work(speed float64) {
+func (m *model) work(c *machine, speed float64) {
 	if m.now%(200*time.Millisecond) == 0 {
-		m.noise = 1 + 0.5*(m.noise-1) + 0.08*m.rand.NormFloat64()
+		c.noise = 1 + 0.5*(c.noise-1) + 0.08*m.rand.NormFloat64()
 	}
-	batching := 1.25 * (m.wait().Seconds() + 0.02) / (m.wait().Seconds() + 0.035)
-	m.credit = min(m.credit, 0) + speed*m.noise*batching*modelCapacity*stages*tick.Seconds()
-	m.report.Waited, m.report.Probes = m.wait(), 1
-	for ; m.credit > 0 && len(m.queue) > 0; m.queue = m.queue[1:] {
-		m.serve(m.queue[0])
+	batching := 1.25 * (m.wait(c).Seconds() + 0.02) / (m.wait(c).Seconds() + 0.035)
+	c.credit = min(c.credit, 0) + speed*c.noise*batching*modelCapacity*stages*tick.Seconds()
+	c.report.Probes = 1
+	if !m.inNetwork {
+		c.report.Waited = m.wait(c)
 	}
-	status, decided := m.client.Exchange(epoch.Add(m.now), m.report)
-	m.report, m.limiting = Report{InFlight: m.report.InFlight}, status.Limiting
-	m.after(m.wait()+100*time.Millisecond, m.wait()+101*time.Millisecond, func() { m.told = status.Limiting })
+	for ; c.credit > 0 && len(c.queue) > 0; c.queue = c.queue[1:] {
+		m.serve(c, c.queue[0])
+	}
+	status, decided := c.client.Exchange(epoch.Add(m.now), c.report)
+	c.report, c.limiting = Report{InFlight: c.report.InFlight}, status.Limiting
+	m.after(m.wait(c)+100*time.Millisecond, m.wait(c)+101*time.Millisecond, func() { c.told = status.Limiting })
 	for _, r := range decided {
 		m.answer(r.Peer.(*payment), r.Admitted, status.RetryAfter)
 	}
@@ -136,11 +183,12 @@ func (m *model) work(speed float64) {
 func (m *model) answer(p *payment, admitted bool, retryAfter time.Duration) {
 	switch {
 	case admitted && !p.asking:
-		p.granted, p.queued, m.queue = true, m.now, append(m.queue, p)
-		m.report.InFlight++
+		p.granted = true
+		m.enqueue(p)
+		p.from.report.InFlight++
 	case admitted:
 		p.asking, p.granted = false, true
-		m.report.InFlight++
+		p.from.report.InFlight++
 		m.travel(p)
 	default:
 		retryAfter -= time.Duration(m.rand.Int64N(int64(retryAfter / 4)))
@@ -160,27 +208,29 @@ func (m *model) refuse(p *payment, retryAfter time.Duration) {
 	}
 }
 
-func (m *model) serve(p *payment) {
+func (m *model) serve(c *machine, p *payment) {
 	if p.asking {
-		m.credit -= cmp.Or(m.askCost, askCost)
+		c.credit -= cmp.Or(m.askCost, askCost)
 		m.asked[m.now/time.Second]++
-		m.report.Requests = append(m.report.Requests, &Request{Payments: 1, Age: p.tried - p.due, Peer: p})
+		p.from.report.Requests = append(p.from.report.Requests, &Request{Payments: 1, Age: p.tried - p.due, Peer: p})
 		return
 	}
-	if p.stage == 0 && !p.granted && m.limiting {
-		m.report.Requests = append(m.report.Requests, &Request{Payments: 1, Sent: true, Peer: p})
+	if p.stage == 0 && !p.granted && c.limiting {
+		p.from.report.Requests = append(p.from.report.Requests, &Request{Payments: 1, Sent: true, Peer: p})
 		return
 	}
-	m.credit--
+	c.credit--
 	p.stage++
 	switch p.stage {
 	case 1:
-		m.report.Arrived++
+		p.from.report.Arrived++
 		if !p.granted {
-			m.report.InFlight++
+			p.from.report.InFlight++
 		}
+	case 2:
+		p.from.report.Committed++
 	case paidAt:
-		m.report.InFlight--
+		p.from.report.InFlight--
 		m.paid[m.now/time.Second]++
 		m.admitted, m.slowest = append(m.admitted, m.now-p.tried), max(m.slowest, m.now-p.due)
 	case stages:
@@ -197,7 +247,7 @@ func (m *model) leanest(from, to int) float64 {
 	for ; from+5 <= to; from++ {
 		least = min(least, total(m.paid[from:from+5]))
 	}
-	return float64(least) / 5 / modelCapacity
+	return float64(least) / 5 / m.capacity()
 }
 
 func total(counts []int) (sum int) {

@@ -4,22 +4,35 @@ import (
 	"slices"
 	"time"
 
-	"harborlane.example/spliced/internal/channel"
-	"harborlane.example/spliced/internal/codec"
-	"harborlane.example/spliced/internal/format"
-	"harborlane.example/spliced/internal/groups/group"
-	"harborlane.example/spliced/internal/groups/keyspace"
+	"github.com/btcsuite/btcd/wire/v2"
+
+	"harborlane.example/spliced/internal/base/codec"
+	"harborlane.example/spliced/internal/base/ln"
+	"harborlane.example/spliced/internal/bolt/lnwire"
+	"harborlane.example/spliced/internal/contract/group"
+	"harborlane.example/spliced/internal/contract/keyspace"
+	"harborlane.example/spliced/internal/contract/op"
 	"harborlane.example/spliced/internal/groups/shard/service"
-	"harborlane.example/spliced/internal/ln"
-	"harborlane.example/spliced/internal/lnwire"
-	"harborlane.example/spliced/internal/op"
+	"harborlane.example/spliced/internal/protocol/channel"
+	"harborlane.example/spliced/internal/protocol/invoices"
 )
 
-// Invoices is the switch, as far as a payment by splice needs it.
+// Invoices is the switch, as far as a Buyer needs it.
 type Invoices interface {
 	JudgeArrival(ln.NodeID, *lnwire.ArrivalOffer) (answer *lnwire.ArrivalAnswer, kept ln.Msat)
 	EndArrival(m *lnwire.ArrivalResult, channel ln.ShortID, kept ln.Msat)
 	Lacks(ln.Hash) (ln.Msat, ln.ShortID)
+	VetOpening(from ln.NodeID, m *lnwire.ArrivalOffer, until time.Time) *lnwire.ArrivalAnswer
+	EndOpening(ln.Hash)
+	Awaits(ln.Hash) bool
+	HasOpenOrder(seller ln.NodeID) bool
+	Receiving() *op.Receiving
+	SetReceiving(op.Receiving)
+	JudgePrice(from ln.NodeID, m *lnwire.PriceOffer) *lnwire.PriceAnswer
+	AddRequested(*op.AddInvoice) bool
+	Seal(invoices.Offered) (pathID []byte, hash ln.Hash)
+	IsOpen(ln.Hash) bool
+	WithdrawRequested(ln.Hash) bool
 }
 
 // acceptance is an offer to which we have given our preimage. We repeat that on each connection until the hub says what came of it.
@@ -33,11 +46,13 @@ type acceptance struct {
 	// Kept is the hub's fee.
 	Kept ln.Msat          `cbor:"5,keyasint"`
 	Note *lnwire.DebtNote `cbor:"6,keyasint,omitzero"`
-	// Sources are the offer's. They came with format 8.
+	// Sources are the offer's.
 	Sources []ln.SourceTag `cbor:"7,keyasint,omitzero"`
 
 	sentOn *channel.Conn
 	sentAt int32
+	// shownOn is the funding for which a new note was last asked.
+	shownOn wire.OutPoint
 }
 
 func (a *acceptance) key() []byte { return append([]byte(keyspace.Acceptances), a.Hash[:]...) }
@@ -45,10 +60,23 @@ func (a *acceptance) key() []byte { return append([]byte(keyspace.Acceptances), 
 // acceptor is the payee's end of a payment by splice. arrival.go has the hub's.
 type acceptor struct {
 	*Buyer
-	invoices Invoices
-	// offers wait for a Step in which we have caught up with the chain.
-	offers   []offerFrom
-	accepted []*acceptance
+	invoices   Invoices
+	network    string
+	finalDelta uint32
+	// questions wait for a Step in which we have caught up with the chain.
+	questions []question
+	// offerRequests wait for that too.
+	offerRequests []*group.Call
+	placings      []*placing
+	accepted      []*acceptance
+	// sellers are those with which we have an order that has not expired, and the policy's hub.
+	sellers []*seller
+}
+
+// question is a hub's arrival_offer, price_offer or invoice_request.
+type question struct {
+	lnwire.Message
+	peer ln.NodeID
 }
 
 type offerFrom struct {
@@ -58,35 +86,73 @@ type offerFrom struct {
 
 func (s *acceptor) start(r *service.Registry) {
 	s.accepted = group.All[acceptance](s.env, []byte(keyspace.Acceptances))
+	s.env.Scan([]byte(keyspace.TrustedPeers), nil, func(key, _ []byte) bool {
+		s.loadSeller(ln.NodeID(key[len(keyspace.TrustedPeers):]))
+		return true
+	})
+	s.startPolicy(r)
+	s.startOffers(r)
+	r.OnStep(service.Prepare, s.followSellers)
 	service.OnMessage(r, s.receiveOffer)
+	service.OnMessage(r, func(from ln.NodeID, m *lnwire.PriceOffer) { s.queue(from, m) })
+	service.OnMessage(r, func(from ln.NodeID, m *lnwire.InvoiceRequest) { s.queue(from, m) })
 	service.OnMessage(r, s.receiveResult)
-	r.OnStep(service.Prepare, s.judgeOffers)
+	r.OnStep(service.Prepare, s.answerQuestions)
 	// This phase also runs while we catch up, so the hub's result always comes before we sign for the push.
 	r.OnStep(service.Advanced, s.sendAcceptances)
 }
 
-// receiveOffer may drop one, since the hub repeats it.
 func (s *acceptor) receiveOffer(from ln.NodeID, m *lnwire.ArrivalOffer) {
-	switch {
-	case !s.Trusts(from):
+	if s.Trusts(from) {
+		s.queue(from, m)
+	} else {
 		send(s.peers, from, &lnwire.ArrivalAnswer{ArrivalID: m.ArrivalID})
-	case len(s.offers) < maxOrdersPerPeer:
-		s.offers = append(s.offers, offerFrom{m, from})
 	}
 }
 
-func (s *acceptor) judgeOffers() (due time.Time) {
-	for _, o := range s.offers {
-		if s.peers.Conn(o.peer) != nil {
-			s.judge(o)
-			s.peers.Flush(o.peer)
-		}
+// queue may drop a question. The hub then repeats it, or gives up.
+func (s *acceptor) queue(from ln.NodeID, m lnwire.Message) {
+	if len(s.questions) < maxOrdersPerPeer {
+		s.questions = append(s.questions, question{m, from})
 	}
-	s.offers = nil
+}
+
+func (s *acceptor) answerQuestions() (due time.Time) {
+	for _, q := range s.questions {
+		if s.peers.Conn(q.peer) == nil {
+			continue
+		}
+		switch m := q.Message.(type) {
+		case *lnwire.ArrivalOffer:
+			s.judge(offerFrom{m, q.peer})
+		case *lnwire.PriceOffer:
+			s.answerPrice(q.peer, m)
+		case *lnwire.InvoiceRequest:
+			s.answerRequest(q.peer, m)
+		}
+		s.peers.Flush(q.peer)
+	}
+	s.questions = nil
 	return due
 }
 
+// vet answers a hub that is about to open a channel. The invoice then outlasts the hub's hold on the payment.
+func (s *acceptor) vet(o offerFrom) {
+	answer := s.invoices.VetOpening(o.peer, o.ArrivalOffer, s.shared.Now.Add(orderHold+answerTimeout))
+	if answer == nil {
+		return
+	}
+	send(s.peers, o.peer, answer)
+	if p := s.seller(o.peer); s.invoices.Awaits(o.Hash) && !slices.Contains(p.announced, o.Hash) {
+		p.announced = append(p.announced, o.Hash)
+	}
+}
+
 func (s *acceptor) judge(o offerFrom) {
+	if o.Via == (ln.ChannelID{}) {
+		s.vet(o)
+		return
+	}
 	channels := s.peers.ChannelsOf(o.peer)
 	i := slices.IndexFunc(channels, func(e *channel.Channel) bool { return e.Named(o.Via) })
 	if i < 0 || s.shared.Accept.CheckSize(channels[i].Funding.Capacity+o.Added, o.Added) != nil {
@@ -103,7 +169,7 @@ func (s *acceptor) judge(o offerFrom) {
 		send(s.peers, o.peer, answer)
 	default:
 		a := &acceptance{ArrivalID: o.ArrivalID, Peer: o.peer, Preimage: *answer.Preimage, Channel: channels[i].Alias, Kept: kept}
-		if format.Active() >= 8 && len(o.Sources) == len(o.Parts) {
+		if len(o.Sources) == len(o.Parts) {
 			a.Sources = o.Sources
 		}
 		s.accepted = append(s.accepted, a)
@@ -120,6 +186,10 @@ func (s *acceptor) sendAcceptances() (due time.Time) {
 		// A hub whose backup lacks the channel can use the note only once it has found the close.
 		if a.Note != nil && !a.Note.IsReceipt() && a.sentAt < s.shared.Tip && !s.isOpen(a) {
 			a.sentOn = nil
+		}
+		// Its push waits for another splice, so it needs a note on that one's funding. The hub may be a block behind.
+		if funding := s.fundingOf(a); a.Note != nil && !a.Note.IsReceipt() && funding != a.Note.Funding && (funding != a.shownOn || a.sentAt < s.shared.Tip) {
+			a.sentOn, a.shownOn = nil, funding
 		}
 		if conn := s.peers.Conn(a.Peer); a.Note.IsReceipt() && s.shared.Height >= int32(a.Note.Height)+channel.ReceiptLife {
 			s.forget(a)
@@ -149,14 +219,48 @@ func (s *Buyer) ShowNotes(hub ln.NodeID, conn *channel.Conn) {
 	}
 }
 
+// fundingOf returns the funding that an acceptance's note should name, or zero.
+func (s *acceptor) fundingOf(a *acceptance) wire.OutPoint {
+	for _, e := range s.peers.ChannelsOf(a.Peer) {
+		if e.Alias == a.Channel {
+			return e.Splicer.NoteFunding(a.Hash)
+		}
+	}
+	return wire.OutPoint{}
+}
+
+// takeRenewal reports whether a result is the same debt's note on the funding that it should name, and keeps that.
+func (s *acceptor) takeRenewal(from ln.NodeID, m *lnwire.ArrivalResult) bool {
+	for _, a := range s.accepted {
+		if a.Peer != from || a.ArrivalID != m.ArrivalID || a.Note == nil || a.Note.IsReceipt() || m.Note == nil || m.Note.IsReceipt() {
+			continue
+		}
+		if m.Note.Request == a.Note.Request && m.Note.Amount == a.Note.Amount && m.Note.Funding == s.fundingOf(a) {
+			a.Note = m.Note
+			s.env.Put(a.key(), codec.Marshal(a))
+			return true
+		}
+	}
+	return false
+}
+
 func (s *acceptor) receiveResult(from ln.NodeID, m *lnwire.ArrivalResult) {
+	if s.takeRenewal(from, m) {
+		return
+	}
 	i := slices.IndexFunc(s.accepted, func(a *acceptance) bool { return a.Peer == from && a.ArrivalID == m.ArrivalID && a.Note == nil })
 	if i < 0 {
+		if !m.Collected && s.Trusts(from) && slices.Contains(s.seller(from).announced, m.Hash) {
+			s.invoices.EndOpening(m.Hash)
+		}
 		return
 	}
 	a := s.accepted[i]
-	s.offers = slices.DeleteFunc(s.offers, func(o offerFrom) bool { return o.ArrivalID == m.ArrivalID })
-	if m.Collected && m.Note != nil && format.Active() >= 8 {
+	s.questions = slices.DeleteFunc(s.questions, func(q question) bool {
+		offer, ok := q.Message.(*lnwire.ArrivalOffer)
+		return ok && offer.ArrivalID == m.ArrivalID
+	})
+	if m.Collected && m.Note != nil {
 		a.Note = m.Note
 		s.env.Put(a.key(), codec.Marshal(a))
 	} else {

@@ -4,15 +4,15 @@ import (
 	"slices"
 	"time"
 
-	"harborlane.example/spliced/internal/channel"
-	"harborlane.example/spliced/internal/format"
-	"harborlane.example/spliced/internal/groups/letters"
-	"harborlane.example/spliced/internal/htlc"
-	"harborlane.example/spliced/internal/ledger"
-	"harborlane.example/spliced/internal/ln"
-	"harborlane.example/spliced/internal/lnwire"
-	"harborlane.example/spliced/internal/lsps"
-	"harborlane.example/spliced/internal/op"
+	"harborlane.example/spliced/internal/base/format"
+	"harborlane.example/spliced/internal/base/ln"
+	"harborlane.example/spliced/internal/bolt/lnwire"
+	"harborlane.example/spliced/internal/bolt/lsps"
+	"harborlane.example/spliced/internal/contract/htlc"
+	"harborlane.example/spliced/internal/contract/op"
+	"harborlane.example/spliced/internal/money/ledger"
+	"harborlane.example/spliced/internal/protocol/channel"
+	"harborlane.example/spliced/internal/protocol/letters"
 )
 
 // This file is the hub's end of a payment by splice, for a peer whose channel is too small. The hub offers the
@@ -66,6 +66,20 @@ func (s *Seller) maySplice(o *order, f *firstPayment) bool {
 		f.spare >= 0 && lsps.Arrival.Covered(f.openingFee, s.chain.FeeRate()) == nil
 }
 
+// queuesPushes reports whether an order's payee is connected, and would rather wait for its channel's earlier splices than have another channel.
+func (s *Seller) queuesPushes(o *order) bool {
+	conn := s.shard.Conn(o.Peer)
+	return conn != nil && conn.Init.Has(lnwire.SpliceOnArrival) && conn.Init.Has(lnwire.QueuedPushes) && format.Has(format.QueuedPushes)
+}
+
+// queueIsFull reports whether a payment is no push only because its channel owes too many.
+func (s *Seller) queueIsFull(o *order, f *firstPayment) bool {
+	return s.queuesPushes(o) && s.maySplice(o, f) &&
+		slices.ContainsFunc(s.shard.ChannelsOf(o.Peer), func(e *channel.Channel) bool { return e.Splicer.TakesPushes() && !e.Splicer.CanPush(true) })
+}
+
+var errQueueFull = op.Errorf(op.Unavailable, "too many payments are being spliced into the payee's channel")
+
 // awaitsLock reports whether a payment should wait for its payee to lock a splice that confirmed while it slept.
 func (s *Seller) awaitsLock(o *order, f *firstPayment) bool {
 	return s.maySplice(o, f) && f.until.Sub(s.shared.Now) > timeToOpen &&
@@ -81,8 +95,8 @@ func (s *Seller) channelToSplice(o *order, f *firstPayment) (best *channel.Chann
 	}
 	a := o.arrival
 	for _, e := range s.shard.ChannelsOf(o.Peer) {
-		fits := s.shared.Accept.CheckSize(e.Funding.Capacity+f.push(), 1) == nil
-		if fits && e.Splicer.CanPush() && (a == nil || a.channel == e.Alias) && (best == nil || e.Funding.Capacity > best.Funding.Capacity) {
+		fits := s.shared.Accept.CheckSize(e.Funding.Capacity+e.Splicer.Pushing()+f.push(), 1) == nil
+		if fits && e.Splicer.CanPush(s.queuesPushes(o)) && (a == nil || a.channel == e.Alias) && (best == nil || e.Funding.Capacity > best.Funding.Capacity) {
 			best = e
 		}
 	}
@@ -97,31 +111,50 @@ func (s *Seller) pursueArrival(o *order, f *firstPayment, e *channel.Channel) {
 		s.prepareOffer(o, f, e)
 	case a.phase == checkingFunds || a.phase == reserving:
 	case a.answer == nil:
-		s.sendOffer(o)
+		s.repeatOffer(o.Peer, &a.offer, &a.reofferAt)
 	case a.phase == reserved && s.shared.Now.Before(a.collectBy):
 		s.collect(o, f)
 	case a.answer.Preimage != nil:
 		a.phase, a.collectBy = reserving, s.shared.Now.Add(op.AdmittedFor)
 		s.checkFunds(o)
-	case len(a.answer.Failures) == f.parts && slices.ContainsFunc(a.answer.Failures, func(reason []byte) bool { return len(reason) > 0 }):
+	case f.refusedIn(a.answer):
 		s.failParts(o, f, a.answer.Failures)
 	default:
 		a.phase = declined
 	}
 }
 
-// prepareOffer asks the wallet first, so that we take no preimage for a payment that we could not deliver.
-func (s *Seller) prepareOffer(o *order, f *firstPayment, e *channel.Channel) {
-	a := &arrival{channel: e.Alias}
-	o.arrival = a
-	m := &a.offer
-	m.ArrivalID, m.Via = lnwire.ArrivalID{Order: o.ID, Number: s.env.Rand().Uint64(), Hash: f.hash}, e.ID
-	m.Push = f.push()
-	m.Added = s.withinLargest(e.Funding.Capacity+m.Push+max(0, f.spare-e.SoonSpendable().Sat())) - e.Funding.Capacity
+// refusedIn reports whether an answer fails any of the payment's parts.
+func (f *firstPayment) refusedIn(m *lnwire.ArrivalAnswer) bool {
+	return len(m.Failures) == f.parts && slices.ContainsFunc(m.Failures, func(reason []byte) bool { return len(reason) > 0 })
+}
+
+// offerOf describes a payment to its payee, and names no channel.
+func (s *Seller) offerOf(o *order, f *firstPayment) lnwire.ArrivalOffer {
+	m := lnwire.ArrivalOffer{ArrivalID: lnwire.ArrivalID{Order: o.ID, Number: s.env.Rand().Uint64(), Hash: f.hash}, Push: f.push()}
 	member := f.members()
 	for _, p := range o.Parts {
 		if member(&p) {
 			m.Parts = append(m.Parts, lnwire.ArrivalPart{Expiry: p.Expiry, Onion: p.Onion})
+		}
+	}
+	return m
+}
+
+// prepareOffer asks the wallet first, so that we take no preimage for a payment that we could not deliver.
+func (s *Seller) prepareOffer(o *order, f *firstPayment, e *channel.Channel) {
+	a := &arrival{channel: e.Alias, offer: s.offerOf(o, f)}
+	o.arrival = a
+	m := &a.offer
+	m.Via = e.ID
+	capacity, topUp := e.Funding.Capacity+e.Splicer.Pushing(), max(0, f.spare-e.SoonSpendable().Sat())
+	if capacity > e.Funding.Capacity { // An earlier push brings the spare room.
+		topUp = 0
+	}
+	m.Added = s.withinLargest(capacity+m.Push+topUp) - capacity
+	member := f.members()
+	for _, p := range o.Parts {
+		if member(&p) {
 			m.Sources = append(m.Sources, s.shared.TagOf(p.Origin, a.channel, m.Number, &f.hash))
 		}
 	}
@@ -132,6 +165,9 @@ func (s *Seller) prepareOffer(o *order, f *firstPayment, e *channel.Channel) {
 func (s *Seller) checkFunds(o *order) {
 	a := o.arrival
 	amount := a.offer.Added + lsps.Arrival.Cost(s.chain.FeeRate())
+	if e := s.shard.Get(a.channel); e != nil { // The wallet keeps one sum for each channel.
+		amount += e.Splicer.Undrawn()
+	}
 	if a.phase == reserving {
 		a.kept = max(a.kept, amount)
 	}
@@ -156,11 +192,12 @@ func (s *Seller) FundsChecked(m *letters.FundsChecked) {
 	s.orders.activate(o, s.shared.Now)
 }
 
-func (s *Seller) sendOffer(o *order) {
-	if a := o.arrival; !s.shared.Now.Before(a.reofferAt) {
-		a.reofferAt = s.shared.Now.Add(reofferAfter)
-		send(s.shard, o.Peer, &a.offer)
-		s.shard.Flush(o.Peer)
+// repeatOffer sends an offer if next has come, and moves that on.
+func (s *Seller) repeatOffer(payee ln.NodeID, m lnwire.Message, next *time.Time) {
+	if !s.shared.Now.Before(*next) {
+		*next = s.shared.Now.Add(reofferAfter)
+		send(s.shard, payee, m)
+		s.shard.Flush(payee)
 	}
 }
 
@@ -171,6 +208,8 @@ func (s *Seller) receiveAnswer(from ln.NodeID, m *lnwire.ArrivalAnswer) {
 		s.shard.Complain(from, "ignoring an arrival_answer with a wrong preimage")
 	case m.Note != nil:
 		s.readNote(from, m)
+		s.renewNote(from, m)
+	case s.takeVerdict(from, m):
 	case o != nil && o.Peer == from && o.arrival.stands(m.ArrivalID):
 		// The answer to a repeat may differ, and a payee that has accepted waits for the result.
 		if o.arrival.answer == nil || m.Preimage != nil {
@@ -193,14 +232,28 @@ func (s *Seller) readNote(from ln.NodeID, m *lnwire.ArrivalAnswer) {
 			paid = true
 		}
 	}
+	if !paid && s.shard.TakeLateNote(from, m) {
+		s.log.Warn("a peer shows a debt that the backup lacks, of a closed channel; it is paid by a new one", "hash", m.Hash, "owed_sat", m.Note.Amount)
+		paid = true
+	}
 	if paid && m.Preimage != nil {
 		s.shard.CollectPush(from, m)
 	}
 }
 
+// renewNote gives a payee a note on another funding, if its push waits for the splice that makes that.
+// Only a close of a note's own funding proves the debt to a restored hub.
+func (s *Seller) renewNote(from ln.NodeID, m *lnwire.ArrivalAnswer) {
+	for _, e := range s.shard.ChannelsOf(from) {
+		if note := e.Splicer.DebtNote(m.Hash); note != nil && note.Funding != m.Note.Funding {
+			s.sendResult(from, m.ArrivalID, true)
+		}
+	}
+}
+
 // collect settles with the payer, in the record that stores the debt to the payee.
 func (s *Seller) collect(o *order, f *firstPayment) {
-	a, now := o.arrival, s.shared.Now
+	a, now := o.arrival, s.shared.Date()
 	m := &a.offer
 	o.arrival, o.Opened = nil, true
 	for _, p := range s.takeParts(o, f.members()) {
@@ -221,7 +274,7 @@ func (s *Seller) voidOffer(o *order) {
 	if a := o.arrival; a != nil && a.answer != nil && a.answer.Preimage != nil {
 		s.sendResult(o.Peer, a.offer.ArrivalID, false)
 	}
-	if a := o.arrival; a != nil && a.kept > 0 && format.Active() >= 8 {
+	if a := o.arrival; a != nil && a.kept > 0 {
 		s.shard.Tell(&letters.CheckFunds{Order: o.ID, Channel: a.channel, Amount: a.kept, Void: true})
 	}
 	o.arrival = nil

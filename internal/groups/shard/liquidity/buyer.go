@@ -6,15 +6,15 @@ import (
 	"slices"
 	"time"
 
-	"harborlane.example/spliced/internal/channel"
-	"harborlane.example/spliced/internal/codec"
-	"harborlane.example/spliced/internal/groups/group"
-	"harborlane.example/spliced/internal/groups/keyspace"
+	"harborlane.example/spliced/internal/base/codec"
+	"harborlane.example/spliced/internal/base/ln"
+	"harborlane.example/spliced/internal/bolt/lnwire"
+	"harborlane.example/spliced/internal/bolt/lsps"
+	"harborlane.example/spliced/internal/contract/group"
+	"harborlane.example/spliced/internal/contract/keyspace"
+	"harborlane.example/spliced/internal/contract/op"
 	"harborlane.example/spliced/internal/groups/shard/service"
-	"harborlane.example/spliced/internal/ln"
-	"harborlane.example/spliced/internal/lnwire"
-	"harborlane.example/spliced/internal/lsps"
-	"harborlane.example/spliced/internal/op"
+	"harborlane.example/spliced/internal/protocol/channel"
 )
 
 // Buyer asks a hub for its prices, and orders channels from it.
@@ -27,25 +27,44 @@ type Buyer struct {
 	acceptor *acceptor
 }
 
+// BuyerConfig is what a Buyer works with.
+type BuyerConfig struct {
+	Env      group.Env
+	Shared   *channel.Env
+	Peers    Peers
+	Invoices Invoices
+	// Network and FinalDelta are for the invoices that the hub asks for.
+	Network    string
+	FinalDelta uint32
+}
+
 // StartBuyer returns a shard's Buyer. A hub's refuses every request.
-func StartBuyer(r *service.Registry, env group.Env, shared *channel.Env, peers Peers, invoices Invoices) *Buyer {
-	s := &Buyer{env: env, shared: shared, peers: peers}
+func StartBuyer(r *service.Registry, cfg BuyerConfig) *Buyer {
+	s := &Buyer{env: cfg.Env, shared: cfg.Shared, peers: cfg.Peers}
 	service.OnCall(r, s.inquire)
-	if !shared.Coordinator {
+	if !s.shared.Coordinator {
+		service.Answer(r, func(*op.GetReceiving) *op.Receiving { return new(*cfg.Invoices.Receiving()) })
 		service.OnMessage(r, s.receiveAnswer)
 		r.OnStep(service.Prepare, s.tickInquiries)
-		s.acceptor = &acceptor{Buyer: s, invoices: invoices}
+		s.acceptor = &acceptor{Buyer: s, invoices: cfg.Invoices, network: cfg.Network, finalDelta: cfg.FinalDelta}
 		s.acceptor.start(r)
 	}
 	return s
 }
 
-// Trusts reports whether we have ordered a channel from a peer, and so accept a zero-conf channel from it. Such a channel
-// pays no other invoice until it has paid one that ordered it.
+// Trusts reports whether we have ordered a channel from a peer, and so accept a zero-conf channel from it. Until it
+// confirms, such a channel pays only the invoices that trust that peer.
 func (s *Buyer) Trusts(peer ln.NodeID) bool { return s.shared.Now.Before(s.trustedUntil(peer)) }
 
 // HasOrderedFrom reports whether we ever have.
 func (s *Buyer) HasOrderedFrom(peer ln.NodeID) bool { return !s.trustedUntil(peer).IsZero() }
+
+func (s *Buyer) trust(peer ln.NodeID, until time.Time) {
+	if until.After(s.trustedUntil(peer)) {
+		s.env.Put(trustKey(peer), codec.Marshal(until))
+	}
+	s.acceptor.seller(peer)
+}
 
 func trustKey(id ln.NodeID) []byte { return append([]byte(keyspace.TrustedPeers), id[:]...) }
 
@@ -86,7 +105,7 @@ func (s *Buyer) inquire(r *op.OrderChannel, call *group.Call) {
 	case s.shared.Coordinator:
 		call.Reply(op.Errorf(op.Unsupported, "a hub buys no channels"))
 	case len(s.inquiries) >= maxInquiries:
-		call.Reply(op.Errorf(op.Busy, "too many requests are waiting for the hub"))
+		call.Reply(errTooManyInquiries)
 	default:
 		s.inquiries = append(s.inquiries, &inquiry{OrderChannel: r, call: call, deadline: s.shared.Now.Add(answerTimeout)})
 	}
@@ -97,7 +116,7 @@ func (s *Buyer) tickInquiries() (wake time.Time) {
 		switch conn := s.peers.Conn(q.Peer); {
 		case q.done:
 		case !s.shared.Now.Before(q.deadline):
-			q.reply(op.Errorf(op.PeerOffline, "the hub did not answer within %v", answerTimeout))
+			q.reply(errHubSilent)
 		case conn == nil:
 		case !conn.Init.Has(lnwire.ZeroConf) || !conn.Init.Coordinator && !conn.Init.Has(lnwire.SupportsLSPS):
 			q.reply(errNoSale)
@@ -112,7 +131,12 @@ func (s *Buyer) tickInquiries() (wake time.Time) {
 	return wake
 }
 
-var errNoSale = op.Errorf(op.Unsupported, "the peer sells no channels and no capacity")
+var (
+	errNoSale           = op.Errorf(op.Unsupported, "the peer sells no channels and no capacity")
+	errTooManyInquiries = op.Errorf(op.Busy, "too many requests are waiting for the hub")
+	errHubSilent        = op.Errorf(op.PeerOffline, "the hub did not answer within %v", answerTimeout)
+	errBadToken         = op.BadField("token", "is not one that the hub takes")
+)
 
 func (s *Buyer) ask(conn *channel.Conn, q *inquiry) {
 	var id [16]byte
@@ -165,6 +189,9 @@ func (s *Buyer) takeMenu(q *inquiry, answer *lsps.Response) {
 			q.quote, q.order = quote, op.ChannelOrder{Peer: q.Peer, Fee: fee, Expires: quote.Expires()}
 		}
 	}
+	if init := q.conn.Init; init.Coordinator && init.Has(lnwire.QueuedPushes) { // A hub of 0.5.0 goes by a capacity that it does not tell.
+		q.order.Reserve = channel.BuyersReserve(init, (q.Amount - q.order.Fee).Sat())
+	}
 	switch {
 	case q.quote == nil:
 		q.reply(refusal)
@@ -189,9 +216,7 @@ func (s *Buyer) takeBought(q *inquiry, answer *lsps.Response) {
 	}
 	// The invoice ends within a day, however long the seller keeps its price.
 	q.order.Expires = group.Sooner(q.order.Expires, s.shared.Now.Add(24*time.Hour))
-	if until := q.order.Expires.Add(orderHold); until.After(s.trustedUntil(q.Peer)) {
-		s.env.Put(trustKey(q.Peer), codec.Marshal(until))
-	}
+	s.trust(q.Peer, q.order.Expires.Add(orderHold))
 	q.order.Hint = ln.Hop{Node: q.Peer, Channel: ln.ShortID(bought.Order), Policy: ln.Policy{ExpiryDelta: bought.ExpiryDelta}}
 	q.reply(&q.order)
 }
@@ -202,7 +227,7 @@ func refusedBy(err error) *op.Error {
 	case !ok:
 		return op.Errorf(op.Rejected, "the hub's answer is malformed: %.200q", err.Error())
 	case refusal.Code == lsps.BadToken:
-		return op.BadField("token", "is not one that the hub takes")
+		return errBadToken
 	case refusal.Code == lsps.MethodNotFound:
 		return errNoSale
 	}

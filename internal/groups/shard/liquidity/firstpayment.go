@@ -7,17 +7,16 @@ import (
 	"slices"
 	"time"
 
-	"harborlane.example/spliced/internal/channel"
-	"harborlane.example/spliced/internal/format"
-	"harborlane.example/spliced/internal/groups/group"
-	"harborlane.example/spliced/internal/groups/letters"
-	"harborlane.example/spliced/internal/htlc"
-	"harborlane.example/spliced/internal/htlcswitch"
-	"harborlane.example/spliced/internal/ln"
-	"harborlane.example/spliced/internal/lnwire"
-	"harborlane.example/spliced/internal/lsps"
-	"harborlane.example/spliced/internal/op"
-	"harborlane.example/spliced/internal/risk"
+	"harborlane.example/spliced/internal/base/ln"
+	"harborlane.example/spliced/internal/bolt/lnwire"
+	"harborlane.example/spliced/internal/bolt/lsps"
+	"harborlane.example/spliced/internal/contract/group"
+	"harborlane.example/spliced/internal/contract/htlc"
+	"harborlane.example/spliced/internal/contract/op"
+	"harborlane.example/spliced/internal/money/risk"
+	"harborlane.example/spliced/internal/protocol/channel"
+	"harborlane.example/spliced/internal/protocol/letters"
+	"harborlane.example/spliced/internal/protocol/switchkit"
 )
 
 // This file takes a payment from an order to the order's peer. Each review looks only at what is stored and
@@ -94,7 +93,7 @@ func (o *order) payer(f *firstPayment) ln.ShortID {
 // pursue takes from asks if it asks for a channel.
 func (s *Seller) pursue(o *order, asks *int) {
 	now, tip := s.shared.Now, int64(s.chain.Tip())
-	if o.Opening == 0 && !o.Opened && !now.Before(o.Quote.Expires()) {
+	if o.Standing == 0 && o.Opening == 0 && !o.Opened && !now.Before(o.Quote.Expires()) {
 		s.refuseParts(o, htlc.ErrNoChannel, func(*orderPart) bool { return true })
 	}
 	f := o.complete()
@@ -111,16 +110,20 @@ func (s *Seller) pursue(o *order, asks *int) {
 		late = op.Errorf(op.Unavailable, "no channel could be opened in time")
 	}
 	s.refuseParts(o, late, func(p *orderPart) bool {
-		return !now.Before(p.Until) || int64(p.Expiry)-tip < htlcswitch.MinFinalDelta
+		return !now.Before(p.Until) || int64(p.Expiry)-tip < switchkit.MinFinalDelta
 	})
 	if conn := s.shard.Conn(o.Peer); conn != nil {
-		s.refuseParts(o, channel.ErrShortDelta, func(p *orderPart) bool { return !s.shared.CoversDelta(conn.Init, &p.Offer) })
+		s.refuseParts(o, channel.ErrShortDelta, func(p *orderPart) bool { return !s.shared.CoversDelta(conn.Init, &p.Outgoing) })
 	}
-	if o.Opened || o.carrier != 0 {
-		s.topUp(o)
+	if o.unpriced() {
+		s.pursuePrice(o)
 	}
+	if o.unpriced() {
+		return
+	}
+	s.topUp(o)
 	f = o.complete()
-	if f == nil || s.chain.Blind() != "" {
+	if f == nil || s.chain.ChainUnsynced() != "" {
 		o.hindered = time.Time{}
 		return
 	}
@@ -146,8 +149,7 @@ func (s *Seller) pursue(o *order, asks *int) {
 	}
 	switch {
 	case paid != nil:
-		o.carrier = paid.Alias
-		s.deliver(o, f, paid, min(fee, s.policyOf(paid).Fee(f.amount)))
+		s.deliver(o, f, paid, min(fee, s.payeesFee(o, paid, f.amount)))
 	case s.orders.opening[o.Peer]:
 		s.rouse(o, f)
 	case unpaid == nil && o.Opened:
@@ -162,16 +164,24 @@ func (s *Seller) pursue(o *order, asks *int) {
 		}
 	case spliced != nil:
 		s.pursueArrival(o, f, spliced)
+	case s.queueIsFull(o, f):
+		s.refuseParts(o, errQueueFull, f.members())
 	case s.awaitsLock(o, f):
 	case s.awaitsRoom(o, f):
 		o.hinder(now)
 	case f.spare < 0:
 		s.unmix(o, f)
-	case *asks > 0 && s.shared.Sell != nil && !now.Before(o.retryAt):
+	case s.shared.Sell == nil:
+	case s.shared.Sell.TokenKey != "" && slices.ContainsFunc(s.shard.ChannelsOf(o.Peer), stillUnpaid):
+		o.withheld = "the buyer has a channel that it has not paid for"
+	case !s.vetted(o, f):
+	case *asks > 0 && !now.Before(o.retryAt):
 		*asks--
 		s.openFor(o, f)
 	}
 }
+
+func stillUnpaid(e *channel.Channel) bool { return e.Opening.Unpaid() && !e.Closed() }
 
 func (s *Seller) policyOf(e *channel.Channel) ln.Policy {
 	if own := e.Routing.Policies(); own != nil {
@@ -234,10 +244,11 @@ func (s *Seller) channelsFor(o *order, f *firstPayment) (paid, unpaid *channel.C
 	return paid, unpaid
 }
 
-// awaitsRoom reports whether another order is about to pay for a channel that may then carry this payment too.
+// awaitsRoom reports whether another order is about to pay for a channel that may then carry this payment too, or be spliced for it.
 func (s *Seller) awaitsRoom(o *order, f *firstPayment) bool {
+	grows := s.queuesPushes(o) && s.maySplice(o, f)
 	return slices.ContainsFunc(s.shard.ChannelsOf(o.Peer), func(e *channel.Channel) bool {
-		if !e.Opening.Unpaid() || e.Closing.Wanted || e.Gone() || e.Funding.Capacity < s.capacityFor(f.amount.Sat()) || s.outwaited(o, e) {
+		if !e.Opening.Unpaid() || e.Closing.Wanted || e.Gone() || !grows && e.Funding.Capacity < s.capacityFor(f.amount.Sat()) || s.outwaited(o, e) {
 			return false
 		}
 		buyer := s.orders.byID[e.Opening.ZeroConf.Order]
@@ -297,16 +308,23 @@ func (s *Seller) openFor(o *order, f *firstPayment) {
 		}
 		s.keepRoom(o, f.amount-f.openingFee)
 	}
-	sale := &letters.Sale{Payer: o.payer(f), MaxUnpaid: s.shared.Sell.MaxUnpaid}
-	if format.Active() >= 8 {
-		sale.Price = f.openingFee.Sat()
-	}
+	sale := &letters.Sale{Payer: o.payer(f), MaxUnpaid: s.shared.Sell.MaxUnpaid, Price: f.openingFee.Sat()}
 	s.shard.Tell(&letters.OpenChannel{
 		Tag: Tag(o.ID), Channel: op.NewChannel{Peer: o.Peer, Capacity: s.withinLargest(s.capacityFor(size)), ZeroConf: true},
 		Sale: sale,
 	})
 	o.Opening, s.orders.opening[o.Peer] = f.openingFee, true
 	s.saveOrder(o)
+}
+
+// FirstPayment returns what a peer will get of the payment for which its channel is being opened, or zero.
+func (s *Seller) FirstPayment(peer ln.NodeID) ln.Sat {
+	for _, o := range s.orders.active {
+		if f := o.complete(); o.Peer == peer && o.Opening != 0 && f != nil {
+			return max(1, (f.amount - o.Opening).Sat())
+		}
+	}
+	return 0
 }
 
 // checkMarket refuses a channel that the feerate has made too dear. The payer may try again when that has fallen.
@@ -364,7 +382,7 @@ func (s *Seller) deliver(o *order, f *firstPayment, e *channel.Channel, fee ln.M
 		p.ExtraFee = max(0, min(max(least, shareOf(fee, p.Amount, left)), p.Amount-1, fee-later))
 		fee, left = fee-p.ExtraFee, left-p.Amount
 		p.Channel, p.Amount = e.Alias, p.Amount-p.ExtraFee
-		s.htlcSwitch.Offer(p)
+		s.htlcSwitch.AddHTLC(p)
 	}
 }
 

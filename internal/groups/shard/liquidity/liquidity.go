@@ -3,15 +3,19 @@
 // A Buyer orders a channel from its hub, and puts the order's id in an invoice. The hub's Seller holds the payment that names
 // that id, opens a zero-conf channel, and forwards the payment less the opening fee. If the buyer has a channel already, the
 // Seller splices the payment into that one instead. Both are services of a shard.
+//
+// A standing order lasts, and has no price: the two agree on one when a payment finds no room. It also lets the hub fetch invoices.
 package liquidity
 
 import (
-	"harborlane.example/spliced/internal/channel"
-	"harborlane.example/spliced/internal/groups/letters"
-	"harborlane.example/spliced/internal/ln"
-	"harborlane.example/spliced/internal/lnwire"
-	"harborlane.example/spliced/internal/op"
-	"harborlane.example/spliced/internal/risk"
+	"time"
+
+	"harborlane.example/spliced/internal/base/ln"
+	"harborlane.example/spliced/internal/bolt/lnwire"
+	"harborlane.example/spliced/internal/contract/op"
+	"harborlane.example/spliced/internal/money/risk"
+	"harborlane.example/spliced/internal/protocol/channel"
+	"harborlane.example/spliced/internal/protocol/letters"
 )
 
 // Peers is a shard's connections.
@@ -24,6 +28,10 @@ type Peers interface {
 	Complain(peer ln.NodeID, text string, args ...any)
 	// ChannelsOf returns a peer's channels to read.
 	ChannelsOf(ln.NodeID) []*channel.Channel
+	// Probe pings a peer if it may have been suspended.
+	Probe(ln.NodeID) Presence
+	// Awake is when our own last suspension ended, if that is known.
+	Awake() time.Time
 }
 
 // send queues a message for a connected peer.
@@ -42,14 +50,14 @@ type Shard interface {
 	Owes(peer ln.NodeID, hash ln.Hash) bool
 	// TakeDebtNote takes a note for which channel.HasForgottenPush holds. That proves the disk old.
 	TakeDebtNote(ln.ShortID, *lnwire.ArrivalAnswer)
+	// TakeLateNote enters the debt of a note whose channel is archived, and reports whether that was news.
+	TakeLateNote(peer ln.NodeID, shown *lnwire.ArrivalAnswer) bool
 	// CollectPush has a restored hub seek the payer of a push. Any other ignores it.
 	CollectPush(payee ln.NodeID, receipt *lnwire.ArrivalAnswer)
 	// CountPaidOut adds a settled offer to a channel's activity.
 	CountPaidOut(alias ln.ShortID, origin []byte)
 	// Parks reports whether a payment is parked for a channel.
 	Parks(alias ln.ShortID) bool
-	// Probe pings a peer if it may have been suspended.
-	Probe(ln.NodeID) Presence
 	// JudgeForward says whether the limit on strangers has room for a forward to a peer with no claim window.
 	JudgeForward(peer ln.NodeID, amount ln.Msat) risk.Verdict
 	// Reserve keeps that room until free is called. It returns nil for a peer that has no limit.
@@ -75,7 +83,7 @@ const (
 // Chain is a shard's view of the chain.
 type Chain interface {
 	Tip() int32
-	// Blind says why the tip may not be the chain's, or nothing.
-	Blind() string
+	// ChainUnsynced says why the tip may not be the chain's, or nothing.
+	ChainUnsynced() string
 	FeeRate() ln.FeeRate
 }

@@ -3,9 +3,9 @@ package liquidity
 import (
 	"slices"
 
-	"harborlane.example/spliced/internal/channel"
-	"harborlane.example/spliced/internal/htlc"
-	"harborlane.example/spliced/internal/ln"
+	"harborlane.example/spliced/internal/base/ln"
+	"harborlane.example/spliced/internal/contract/htlc"
+	"harborlane.example/spliced/internal/protocol/channel"
 )
 
 // A hub cannot see whose parts it has joined. If they are two payers', the payee keeps the first one's and fails the
@@ -41,7 +41,7 @@ func (s *Seller) regroup(o *order, f *firstPayment, most ln.Msat) bool {
 	if f.amount <= most || !bringForward(same, o.Amount, most) {
 		return false
 	}
-	o.Parts = append(same, others...)
+	o.Parts, o.vetting = append(same, others...), nil
 	s.saveOrder(o)
 	return true
 }
@@ -87,20 +87,21 @@ func (s *Seller) failParts(o *order, f *firstPayment, reasons [][]byte) {
 	}
 }
 
-// feeOver returns what an order's whole payment pays over a channel, and whether that is the order's channel.
+// feeOver returns what an order's whole payment pays over a channel, and whether its parts may go there.
 func (s *Seller) feeOver(o *order, e *channel.Channel) (ln.Msat, bool) {
 	if e.Opening.Unpaid() {
 		return e.Opening.ZeroConf.Owed, o.Opened && e.Opening.ZeroConf.Order == o.ID
 	}
 	// Room that is being made for the order would never be paid for if a part went another way.
-	if e.Alias != o.carrier || o.Opened || o.Opening != 0 || o.arrival != nil {
+	if o.Opened || o.Opening != 0 || o.arrival != nil {
 		return 0, false
 	}
 	agreed, err := o.Quote.Fee(o.Amount)
-	return min(agreed, s.policyOf(e).Fee(o.Amount)), err == nil && s.chain.Blind() == ""
+	return min(agreed, s.payeesFee(o, e, o.Amount)), err == nil && s.chain.ChainUnsynced() == ""
 }
 
-// topUp passes on one more part, with its share of the fee, if the order's channel holds less than the payment.
+// topUp passes on one more part, with its share of the fee, if a channel holds some of the payment but not all. Those parts
+// may have come by the order, under any leader, or by the invoice's hint for that channel.
 func (s *Seller) topUp(o *order) {
 	for _, e := range s.shard.ChannelsOf(o.Peer) {
 		whole, ours := s.feeOver(o, e)
@@ -112,9 +113,9 @@ func (s *Seller) topUp(o *order) {
 			return held > 0 && held+p.Amount <= o.Amount
 		})
 		if i < 0 {
-			return
+			continue
 		}
-		p := o.Parts[i].Offer
+		p := o.Parts[i].Outgoing
 		held, kept := e.HeldByPeer(p.Hash)
 		fee := shareOf(max(0, whole-kept), p.Amount, o.Amount-held)
 		if !e.Opening.Unpaid() && !htlc.IsForward(p.Origin) {
@@ -125,7 +126,7 @@ func (s *Seller) topUp(o *order) {
 		}
 		s.takeParts(o, func(*orderPart) bool { i--; return i == -1 })
 		p.Channel, p.Amount, p.ExtraFee = e.Alias, p.Amount-fee, fee
-		s.htlcSwitch.Offer(&p)
+		s.htlcSwitch.AddHTLC(&p)
 		return
 	}
 }

@@ -2,19 +2,18 @@ package liquidity
 
 import (
 	"cmp"
-	"encoding/binary"
+	"maps"
 	"slices"
 	"time"
 
-	"harborlane.example/spliced/internal/codec"
-	"harborlane.example/spliced/internal/format"
-	"harborlane.example/spliced/internal/groups/group"
-	"harborlane.example/spliced/internal/groups/keyspace"
-	"harborlane.example/spliced/internal/htlc"
-	"harborlane.example/spliced/internal/ln"
-	"harborlane.example/spliced/internal/lnwire"
-	"harborlane.example/spliced/internal/lsps"
-	"harborlane.example/spliced/internal/op"
+	"harborlane.example/spliced/internal/base/codec"
+	"harborlane.example/spliced/internal/base/ln"
+	"harborlane.example/spliced/internal/bolt/lnwire"
+	"harborlane.example/spliced/internal/bolt/lsps"
+	"harborlane.example/spliced/internal/contract/group"
+	"harborlane.example/spliced/internal/contract/htlc"
+	"harborlane.example/spliced/internal/contract/keyspace"
+	"harborlane.example/spliced/internal/contract/op"
 )
 
 // Node keys cost nothing, so only the bounds for a shard hold against a stranger.
@@ -38,7 +37,7 @@ type order struct {
 	ID    ln.ShortID `cbor:"1,keyasint"`
 	Peer  ln.NodeID  `cbor:"2,keyasint"`
 	Quote lsps.Quote `cbor:"3,keyasint"`
-	// Amount is zero if the first HTLC is the whole payment.
+	// Amount is zero if the first HTLC is the whole payment, or while it is unpriced.
 	Amount ln.Msat     `cbor:"4,keyasint,omitzero"`
 	Parts  []orderPart `cbor:"5,keyasint,omitempty"`
 	// Opening is the fee of the channel that the control group has been asked for, until it answers.
@@ -47,8 +46,11 @@ type order struct {
 	Opened bool `cbor:"7,keyasint,omitzero"`
 	// Epoch is the shard's when the order was taken.
 	Epoch uint64 `cbor:"8,keyasint,omitzero"`
-	// Room is what the limit on strangers keeps for its payment. It came with format 8.
+	// Room is what the limit on strangers keeps for its payment.
 	Room ln.Msat `cbor:"9,keyasint,omitzero"`
+	// Standing and Hash name the payment for which the hub has made it, if no wallet has placed it. See pricing.go.
+	Standing ln.ShortID `cbor:"11,keyasint,omitzero"`
+	Hash     ln.Hash    `cbor:"12,keyasint,omitzero"`
 
 	expires, retryAt time.Time
 	// hindered is since when its payment has waited for another order's.
@@ -56,8 +58,9 @@ type order struct {
 	woken, isActive bool
 	// withheld is why the control group would open no channel at the last try, if a bound was the reason.
 	withheld string
-	// carrier is the channel that had room for its last payment.
-	carrier ln.ShortID
+	pricing  *pricing
+	// vetting is set once its payee has been asked whether a channel should be opened for its payment.
+	vetting *vetting
 	// arrival is set while its payment is being offered as the push of a splice.
 	arrival *arrival
 	// free is set while the limit on strangers keeps room for its payment.
@@ -74,25 +77,24 @@ func (o *order) freeRoom() {
 
 func (s *Seller) keepRoom(o *order, amount ln.Msat) {
 	o.free = s.shard.Reserve(o.Peer, amount)
-	if format.Active() >= 8 {
-		o.Room = amount
-	}
+	o.Room = amount
 }
 
 // orderPart is an HTLC that waits, until then at the latest.
 type orderPart struct {
-	htlc.Offer `cbor:"1,keyasint"`
-	Until      time.Time `cbor:"2,keyasint"`
+	htlc.Outgoing `cbor:"1,keyasint"`
+	Until         time.Time `cbor:"2,keyasint"`
 }
 
 func (o *order) key() []byte {
-	return binary.BigEndian.AppendUint64([]byte(keyspace.Orders), uint64(o.ID))
+	return idKey(keyspace.Orders, o.ID)
 }
 
 // orderBook holds a shard's orders.
 type orderBook struct {
-	byID    map[ln.ShortID]*order
-	perPeer map[ln.NodeID]int
+	byID      map[ln.ShortID]*order
+	byPayment map[paymentID]*order
+	perPeer   map[ln.NodeID]int
 	// opening holds the peers for which a channel is being opened.
 	opening map[ln.NodeID]bool
 	// all is in order of expiry, and active lists those that hold payments.
@@ -104,6 +106,7 @@ type orderBook struct {
 func (s *Seller) loadOrders() {
 	b := &s.orders
 	b.byID, b.perPeer, b.opening = map[ln.ShortID]*order{}, map[ln.NodeID]int{}, map[ln.NodeID]bool{}
+	b.byPayment = map[paymentID]*order{}
 	for _, o := range group.All[order](s.env, []byte(keyspace.Orders)) {
 		o.expires = o.Quote.Expires()
 		b.add(o)
@@ -126,6 +129,9 @@ func (s *Seller) loadOrders() {
 
 func (b *orderBook) add(o *order) {
 	b.byID[o.ID] = o
+	if o.Standing != 0 {
+		b.byPayment[paymentID{o.Standing, o.Hash}] = o
+	}
 	b.perPeer[o.Peer]++
 	b.enqueue(o)
 }
@@ -160,37 +166,59 @@ func (s *Seller) takeOrder(buyer ln.NodeID, features *lnwire.Init, p *lsps.BuyPa
 	if s.shared.Sell == nil || b.perPeer[buyer] >= maxOrdersPerPeer || len(b.all) >= maxOrders {
 		return nil, &lsps.Error{Code: lsps.ClientRejected, Message: "no more orders are taken for now"}
 	}
-	o := &order{Peer: buyer, Quote: p.Quote, Epoch: s.shared.Trust.Epoch(), expires: p.Quote.Expires()}
-	o.Quote.Promise = ""
+	o := s.newOrder(buyer, &p.Quote, paymentID{})
 	if p.Amount != nil {
 		o.Amount = p.Amount.Msat()
 	}
-	for o.ID == 0 || b.byID[o.ID] != nil {
-		o.ID = s.newID(buyer)
-	}
-	b.add(o)
 	s.saveOrder(o)
 	return &lsps.Bought{Order: lsps.ShortID(o.ID), ExpiryDelta: s.shared.PolicyToward(features).ExpiryDelta}, nil
 }
 
-// Hold takes a payment, or a part of one, that names an order.
-func (s *Seller) Hold(offer htlc.Offer) *op.Error {
+// newOrder enters an order, which its caller stores.
+func (s *Seller) newOrder(buyer ln.NodeID, quote *lsps.Quote, payment paymentID) *order {
+	o := &order{Peer: buyer, Quote: *quote, Standing: payment.standing, Hash: payment.hash, Epoch: s.shared.Trust.Epoch(), expires: quote.Expires()}
+	o.Quote.Promise = ""
+	for o.ID == 0 || s.orders.byID[o.ID] != nil {
+		o.ID = s.newID(buyer)
+	}
+	s.orders.add(o)
+	return o
+}
+
+var errTooManyHeld = op.Errorf(op.Busy, "too many payments are waiting for new channels")
+
+// Hold takes a payment, or a part of one, that names an order or a standing order.
+func (s *Seller) Hold(offer htlc.Outgoing) *op.Error {
 	b := &s.orders
-	o := b.byID[offer.Channel]
-	switch {
-	case o == nil || offer.Peer != ln.NodeID{} && offer.Peer != o.Peer || !s.shared.Now.Before(o.Quote.Expires()):
+	switch payee, _, known := s.Order(offer.Channel); {
+	case !known || offer.Peer != ln.NodeID{} && offer.Peer != payee:
 		return htlc.ErrNoChannel
 	case s.closed:
-		return htlc.ErrAbsent(o.ID)
+		return htlc.ErrAbsent(offer.Channel)
 	case offer.Amount < 2: // one to keep, and one to pass on
 		return op.Errorf(op.Invalid, "the payment is too small")
-	case len(o.Parts) >= maxOrderParts || b.parts >= maxHeldParts:
-		return op.Errorf(op.Busy, "too many payments are waiting for new channels")
+	case b.parts >= maxHeldParts:
+		return errTooManyHeld
 	}
+	o := b.orderOf(&offer)
+	if o == nil {
+		made, refusal := s.orderFor(&offer)
+		if refusal != nil {
+			return refusal
+		}
+		o = made
+	}
+	switch {
+	case o.Standing == 0 && !s.shared.Now.Before(o.Quote.Expires()):
+		return htlc.ErrNoChannel
+	case len(o.Parts) >= maxOrderParts:
+		return errTooManyHeld
+	}
+	s.reprice(o)
 	if offer.Amount >= o.Amount {
 		s.refuseRivals(o, offer.Hash)
 	}
-	o.Parts, o.woken = append(o.Parts, orderPart{Offer: offer, Until: s.shared.Now.Add(orderHold)}), false
+	o.Parts, o.woken = append(o.Parts, orderPart{Outgoing: offer, Until: s.shared.Now.Add(orderHold)}), false
 	b.parts++
 	b.activate(o, s.shared.Now)
 	s.saveOrder(o)
@@ -204,27 +232,31 @@ func (s *Seller) refuseRivals(o *order, hash ln.Hash) {
 }
 
 // takeParts removes the parts that match from an order.
-func (s *Seller) takeParts(o *order, match func(*orderPart) bool) (taken []htlc.Offer) {
+func (s *Seller) takeParts(o *order, match func(*orderPart) bool) (taken []htlc.Outgoing) {
 	o.Parts = slices.DeleteFunc(o.Parts, func(p orderPart) bool {
 		if !match(&p) {
 			return false
 		}
-		taken = append(taken, p.Offer)
+		taken = append(taken, p.Outgoing)
 		return true
 	})
 	if len(taken) > 0 {
 		s.orders.parts -= len(taken)
 		s.voidOffer(o)
 		o.freeRoom()
-		o.hindered = time.Time{}
+		o.hindered, o.vetting, o.pricing = time.Time{}, nil, nil
 		s.saveOrder(o)
 	}
 	return taken
 }
 
 func (s *Seller) refuseParts(o *order, why *op.Error, match func(*orderPart) bool) {
+	asked := o.vetting
 	for _, offer := range s.takeParts(o, match) {
 		s.htlcSwitch.Resolved(&offer, htlc.Outcome{Local: why})
+	}
+	if asked != nil && o.vetting == nil { // The payee may be keeping its invoice open for this payment.
+		s.sendResult(o.Peer, asked.offer.ArrivalID, false)
 	}
 }
 
@@ -245,6 +277,7 @@ func (s *Seller) tickOrders() {
 		if o.isActive {
 			b.active, b.review = append(b.active, o), now.Add(reviewEvery)
 		}
+		s.dropIfUnwanted(o)
 	}
 	for len(b.all) > 0 && !now.Before(b.all[0].expires) {
 		o := b.all[0]
@@ -262,6 +295,7 @@ func (s *Seller) tickOrders() {
 func (b *orderBook) forget(o *order) {
 	o.freeRoom()
 	delete(b.byID, o.ID)
+	delete(b.byPayment, paymentID{o.Standing, o.Hash})
 	b.perPeer[o.Peer]--
 	if b.perPeer[o.Peer] == 0 {
 		delete(b.perPeer, o.Peer)
@@ -270,6 +304,8 @@ func (b *orderBook) forget(o *order) {
 
 // Keep drops from memory the orders whose slots have moved to another shard.
 func (s *Seller) Keep(owns func(ln.ShortID) bool) {
+	s.standing.last = nil
+	maps.DeleteFunc(s.standing.trials, func(id ln.ShortID, _ time.Time) bool { return !owns(id) })
 	b, moved := &s.orders, func(o *order) bool { return !owns(o.ID) }
 	for _, o := range b.all {
 		if moved(o) {

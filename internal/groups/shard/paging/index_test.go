@@ -12,15 +12,15 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"harborlane.example/spliced/internal/base/ln"
 	"harborlane.example/spliced/internal/chain"
-	"harborlane.example/spliced/internal/channel"
 	"harborlane.example/spliced/internal/cluster/store"
-	"harborlane.example/spliced/internal/groups/group"
-	"harborlane.example/spliced/internal/groups/group/grouptest"
+	"harborlane.example/spliced/internal/contract/group"
+	"harborlane.example/spliced/internal/contract/group/grouptest"
+	"harborlane.example/spliced/internal/contract/op"
 	"harborlane.example/spliced/internal/groups/shard/paging"
-	"harborlane.example/spliced/internal/ln"
-	"harborlane.example/spliced/internal/op"
-	"harborlane.example/spliced/internal/recovery"
+	"harborlane.example/spliced/internal/money/recovery"
+	"harborlane.example/spliced/internal/protocol/channel"
 )
 
 func open(store group.Store) *paging.Index {

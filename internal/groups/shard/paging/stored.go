@@ -10,11 +10,11 @@ import (
 	"iter"
 	"time"
 
-	"harborlane.example/spliced/internal/channel"
-	"harborlane.example/spliced/internal/codec"
-	"harborlane.example/spliced/internal/groups/group"
-	"harborlane.example/spliced/internal/groups/keyspace"
-	"harborlane.example/spliced/internal/ln"
+	"harborlane.example/spliced/internal/base/codec"
+	"harborlane.example/spliced/internal/base/ln"
+	"harborlane.example/spliced/internal/contract/group"
+	"harborlane.example/spliced/internal/contract/keyspace"
+	"harborlane.example/spliced/internal/protocol/channel"
 )
 
 func init() {

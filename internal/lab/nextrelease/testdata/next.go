@@ -7,8 +7,8 @@ import (
 
 	"github.com/fxamacker/cbor/v2"
 
-	"harborlane.example/spliced/internal/codec"
-	"harborlane.example/spliced/internal/format"
+	"harborlane.example/spliced/internal/base/codec"
+	"harborlane.example/spliced/internal/base/format"
 )
 
 // nextFormat has the conversions for the edits of package nextrelease.
@@ -16,7 +16,7 @@ var nextFormat = laterFormat{format.Newest, []change{
 	tag(change{types: []string{"commitments.addRecord", "commitments.addReader"}, rows: []rowType{{"c", 'i'}, {"c", 'j'}}}, bytes.Clone),
 	tag(change{types: []string{"commitments.sigsRecord"}, rows: []rowType{{"c", 's'}}}, bytes.Clone),
 	tag(change{types: []string{"htlcswitch.forwardStub"}, message: 327}, bytes.Clone),
-	tag(change{types: []string{"htlcswitch.resolution"}, message: 322}, bytes.Clone),
+	tag(change{types: []string{"switchkit.Resolution"}, message: 322}, bytes.Clone),
 	tag(change{types: []string{"mail.counters"}, rows: []rowType{{prefix: "mc"}}}, swapNumbers),
 	renumberFirst(change{types: []string{"channel.slowState"}, rows: []rowType{{"c", 'b'}}}),
 	renumberFirst(change{types: []string{"op.Deposit"}, message: 209}),

@@ -68,6 +68,8 @@ const (
 	NodeServiceRecoverProcedure = "/spliced.v1.NodeService/Recover"
 	// NodeServiceCreateTokenProcedure is the fully-qualified name of the NodeService's CreateToken RPC.
 	NodeServiceCreateTokenProcedure = "/spliced.v1.NodeService/CreateToken"
+	// NodeServiceRotateTokenProcedure is the fully-qualified name of the NodeService's RotateToken RPC.
+	NodeServiceRotateTokenProcedure = "/spliced.v1.NodeService/RotateToken"
 	// NodeServiceRevokeTokenProcedure is the fully-qualified name of the NodeService's RevokeToken RPC.
 	NodeServiceRevokeTokenProcedure = "/spliced.v1.NodeService/RevokeToken"
 	// NodeServiceListTokensProcedure is the fully-qualified name of the NodeService's ListTokens RPC.
@@ -93,11 +95,18 @@ const (
 	NodeServiceVerifyMessageProcedure = "/spliced.v1.NodeService/VerifyMessage"
 	// NodeServiceGetBalanceProcedure is the fully-qualified name of the NodeService's GetBalance RPC.
 	NodeServiceGetBalanceProcedure = "/spliced.v1.NodeService/GetBalance"
+	// NodeServiceListHistoryProcedure is the fully-qualified name of the NodeService's ListHistory RPC.
+	NodeServiceListHistoryProcedure = "/spliced.v1.NodeService/ListHistory"
 	// NodeServiceSubscribeEventsProcedure is the fully-qualified name of the NodeService's
 	// SubscribeEvents RPC.
 	NodeServiceSubscribeEventsProcedure = "/spliced.v1.NodeService/SubscribeEvents"
 	// NodeServiceExportBooksProcedure is the fully-qualified name of the NodeService's ExportBooks RPC.
 	NodeServiceExportBooksProcedure = "/spliced.v1.NodeService/ExportBooks"
+	// NodeServiceGetReportProcedure is the fully-qualified name of the NodeService's GetReport RPC.
+	NodeServiceGetReportProcedure = "/spliced.v1.NodeService/GetReport"
+	// NodeServiceReloadPricesProcedure is the fully-qualified name of the NodeService's ReloadPrices
+	// RPC.
+	NodeServiceReloadPricesProcedure = "/spliced.v1.NodeService/ReloadPrices"
 	// NodeServiceConnectPeerProcedure is the fully-qualified name of the NodeService's ConnectPeer RPC.
 	NodeServiceConnectPeerProcedure = "/spliced.v1.NodeService/ConnectPeer"
 	// NodeServiceDisconnectPeerProcedure is the fully-qualified name of the NodeService's
@@ -137,6 +146,22 @@ const (
 	// NodeServiceQuoteChannelProcedure is the fully-qualified name of the NodeService's QuoteChannel
 	// RPC.
 	NodeServiceQuoteChannelProcedure = "/spliced.v1.NodeService/QuoteChannel"
+	// NodeServiceCreateOfferProcedure is the fully-qualified name of the NodeService's CreateOffer RPC.
+	NodeServiceCreateOfferProcedure = "/spliced.v1.NodeService/CreateOffer"
+	// NodeServiceListOffersProcedure is the fully-qualified name of the NodeService's ListOffers RPC.
+	NodeServiceListOffersProcedure = "/spliced.v1.NodeService/ListOffers"
+	// NodeServiceWithdrawOfferProcedure is the fully-qualified name of the NodeService's WithdrawOffer
+	// RPC.
+	NodeServiceWithdrawOfferProcedure = "/spliced.v1.NodeService/WithdrawOffer"
+	// NodeServiceSetReceivingProcedure is the fully-qualified name of the NodeService's SetReceiving
+	// RPC.
+	NodeServiceSetReceivingProcedure = "/spliced.v1.NodeService/SetReceiving"
+	// NodeServiceGetReceivingProcedure is the fully-qualified name of the NodeService's GetReceiving
+	// RPC.
+	NodeServiceGetReceivingProcedure = "/spliced.v1.NodeService/GetReceiving"
+	// NodeServiceRequestInvoiceProcedure is the fully-qualified name of the NodeService's
+	// RequestInvoice RPC.
+	NodeServiceRequestInvoiceProcedure = "/spliced.v1.NodeService/RequestInvoice"
 	// NodeServiceCreateInvoiceProcedure is the fully-qualified name of the NodeService's CreateInvoice
 	// RPC.
 	NodeServiceCreateInvoiceProcedure = "/spliced.v1.NodeService/CreateInvoice"
@@ -168,6 +193,14 @@ const (
 	// NodeServicePayLightningAddressProcedure is the fully-qualified name of the NodeService's
 	// PayLightningAddress RPC.
 	NodeServicePayLightningAddressProcedure = "/spliced.v1.NodeService/PayLightningAddress"
+	// NodeServicePayOfferProcedure is the fully-qualified name of the NodeService's PayOffer RPC.
+	NodeServicePayOfferProcedure = "/spliced.v1.NodeService/PayOffer"
+	// NodeServiceResolveWithdrawCodeProcedure is the fully-qualified name of the NodeService's
+	// ResolveWithdrawCode RPC.
+	NodeServiceResolveWithdrawCodeProcedure = "/spliced.v1.NodeService/ResolveWithdrawCode"
+	// NodeServiceRedeemWithdrawCodeProcedure is the fully-qualified name of the NodeService's
+	// RedeemWithdrawCode RPC.
+	NodeServiceRedeemWithdrawCodeProcedure = "/spliced.v1.NodeService/RedeemWithdrawCode"
 	// NodeServiceKeysendProcedure is the fully-qualified name of the NodeService's Keysend RPC.
 	NodeServiceKeysendProcedure = "/spliced.v1.NodeService/Keysend"
 	// NodeServiceGetPaymentProcedure is the fully-qualified name of the NodeService's GetPayment RPC.
@@ -262,7 +295,11 @@ type NodeServiceClient interface {
 	Recover(context.Context, *v1.RecoverRequest) (*v1.RecoverResponse, error)
 	// CreateToken makes a named token. A repeat with the same terms returns the same secret.
 	CreateToken(context.Context, *v1.CreateTokenRequest) (*v1.CreateTokenResponse, error)
-	// RevokeToken ends a named token. Once it has answered, no machine begins a call with that token.
+	// RotateToken gives a named token a new secret, even if it has expired or been revoked. It keeps its idempotency keys,
+	// its queued splices and what it has spent.
+	RotateToken(context.Context, *v1.RotateTokenRequest) (*v1.RotateTokenResponse, error)
+	// RevokeToken ends a named token, and cancels the splices that it has queued. Once it has answered, no machine begins
+	// a call with that token. It is safe to repeat.
 	RevokeToken(context.Context, *v1.RevokeTokenRequest) (*v1.RevokeTokenResponse, error)
 	// ListTokens lists the named tokens in order of name, without their secrets.
 	ListTokens(context.Context, *v1.ListTokensRequest) (*v1.ListTokensResponse, error)
@@ -281,11 +318,17 @@ type NodeServiceClient interface {
 	// VerifyMessage says whether a node, which need not be known to this one, has signed a text.
 	VerifyMessage(context.Context, *v1.VerifyMessageRequest) (*v1.VerifyMessageResponse, error)
 	GetBalance(context.Context, *v1.GetBalanceRequest) (*v1.GetBalanceResponse, error)
+	// ListHistory lists a phone's payments, receipts, deposits and payouts together, newest first.
+	ListHistory(context.Context, *v1.ListHistoryRequest) (*v1.ListHistoryResponse, error)
 	// SubscribeEvents streams changes once they are durable. Any machine resumes from a cursor.
 	SubscribeEvents(context.Context, *v1.SubscribeEventsRequest) (*connect.ServerStreamForClient[v1.SubscribeEventsResponse], error)
 	// ExportBooks streams every movement of the node's money, in no order, and then sets their sums
 	// against its balances. The command `spliced export` sorts them.
 	ExportBooks(context.Context, *v1.ExportBooksRequest) (*connect.ServerStreamForClient[v1.ExportBooksResponse], error)
+	// GetReport sets a period's income against its fees. It reads all the books, as an export does.
+	GetReport(context.Context, *v1.GetReportRequest) (*v1.GetReportResponse, error)
+	// ReloadPrices has the machine that answers take the fees of forwarding, trampoline and liquidity from its settings again.
+	ReloadPrices(context.Context, *v1.ReloadPricesRequest) (*v1.ReloadPricesResponse, error)
 	// ConnectPeer keeps a connection to a peer, across restarts too.
 	ConnectPeer(context.Context, *v1.ConnectPeerRequest) (*v1.ConnectPeerResponse, error)
 	DisconnectPeer(context.Context, *v1.DisconnectPeerRequest) (*v1.DisconnectPeerResponse, error)
@@ -313,6 +356,17 @@ type NodeServiceClient interface {
 	SetChannelPolicy(context.Context, *v1.SetChannelPolicyRequest) (*v1.SetChannelPolicyResponse, error)
 	// QuoteChannel asks the hub what it would keep of a payment to open a channel for it.
 	QuoteChannel(context.Context, *v1.QuoteChannelRequest) (*v1.QuoteChannelResponse, error)
+	// CreateOffer makes a BOLT 12 offer, which is reached and paid through the hub of the wallet's policy for receiving.
+	CreateOffer(context.Context, *v1.CreateOfferRequest) (*v1.CreateOfferResponse, error)
+	// ListOffers includes those that are withdrawn or have expired.
+	ListOffers(context.Context, *v1.ListOffersRequest) (*v1.ListOffersResponse, error)
+	// WithdrawOffer has further requests for its invoices refused. One that is out can be paid for up to an hour.
+	WithdrawOffer(context.Context, *v1.WithdrawOfferRequest) (*v1.WithdrawOfferResponse, error)
+	// SetReceiving sets a wallet's standing fee policy. Its invoices then buy room whenever their payments find none.
+	SetReceiving(context.Context, *v1.SetReceivingRequest) (*v1.SetReceivingResponse, error)
+	GetReceiving(context.Context, *v1.GetReceivingRequest) (*v1.GetReceivingResponse, error)
+	// RequestInvoice has a hub fetch an invoice from a wallet whose policy names it, and wakes the wallet if it is asleep.
+	RequestInvoice(context.Context, *v1.RequestInvoiceRequest) (*v1.RequestInvoiceResponse, error)
 	CreateInvoice(context.Context, *v1.CreateInvoiceRequest) (*v1.CreateInvoiceResponse, error)
 	// SettleInvoice accepts a held payment.
 	SettleInvoice(context.Context, *v1.SettleInvoiceRequest) (*v1.SettleInvoiceResponse, error)
@@ -334,6 +388,12 @@ type NodeServiceClient interface {
 	ResolveLightningAddress(context.Context, *v1.ResolveLightningAddressRequest) (*v1.ResolveLightningAddressResponse, error)
 	// PayLightningAddress gets an invoice from that server and pays it. It succeeds only if the payment has.
 	PayLightningAddress(context.Context, *v1.PayLightningAddressRequest) (*v1.PayLightningAddressResponse, error)
+	// PayOffer gets an invoice from the issuer of a BOLT 12 offer and pays it. It succeeds only if the payment has.
+	PayOffer(context.Context, *v1.PayOfferRequest) (*v1.PayOfferResponse, error)
+	// ResolveWithdrawCode asks the server of an LNURL-withdraw code how much it would pay.
+	ResolveWithdrawCode(context.Context, *v1.ResolveWithdrawCodeRequest) (*v1.ResolveWithdrawCodeResponse, error)
+	// RedeemWithdrawCode asks that server to pay one of this node's invoices. It is safe to repeat.
+	RedeemWithdrawCode(context.Context, *v1.RedeemWithdrawCodeRequest) (*v1.RedeemWithdrawCodeResponse, error)
 	// Keysend pays without an invoice, and succeeds only if the payment has.
 	Keysend(context.Context, *v1.KeysendRequest) (*v1.KeysendResponse, error)
 	GetPayment(context.Context, *v1.GetPaymentRequest) (*v1.GetPaymentResponse, error)
@@ -484,6 +544,12 @@ func NewNodeServiceClient(httpClient connect.HTTPClient, baseURL string, opts ..
 			connect.WithSchema(nodeServiceMethods.ByName("CreateToken")),
 			connect.WithClientOptions(opts...),
 		),
+		rotateToken: connect.NewClient[v1.RotateTokenRequest, v1.RotateTokenResponse](
+			httpClient,
+			baseURL+NodeServiceRotateTokenProcedure,
+			connect.WithSchema(nodeServiceMethods.ByName("RotateToken")),
+			connect.WithClientOptions(opts...),
+		),
 		revokeToken: connect.NewClient[v1.RevokeTokenRequest, v1.RevokeTokenResponse](
 			httpClient,
 			baseURL+NodeServiceRevokeTokenProcedure,
@@ -544,6 +610,12 @@ func NewNodeServiceClient(httpClient connect.HTTPClient, baseURL string, opts ..
 			connect.WithSchema(nodeServiceMethods.ByName("GetBalance")),
 			connect.WithClientOptions(opts...),
 		),
+		listHistory: connect.NewClient[v1.ListHistoryRequest, v1.ListHistoryResponse](
+			httpClient,
+			baseURL+NodeServiceListHistoryProcedure,
+			connect.WithSchema(nodeServiceMethods.ByName("ListHistory")),
+			connect.WithClientOptions(opts...),
+		),
 		subscribeEvents: connect.NewClient[v1.SubscribeEventsRequest, v1.SubscribeEventsResponse](
 			httpClient,
 			baseURL+NodeServiceSubscribeEventsProcedure,
@@ -554,6 +626,18 @@ func NewNodeServiceClient(httpClient connect.HTTPClient, baseURL string, opts ..
 			httpClient,
 			baseURL+NodeServiceExportBooksProcedure,
 			connect.WithSchema(nodeServiceMethods.ByName("ExportBooks")),
+			connect.WithClientOptions(opts...),
+		),
+		getReport: connect.NewClient[v1.GetReportRequest, v1.GetReportResponse](
+			httpClient,
+			baseURL+NodeServiceGetReportProcedure,
+			connect.WithSchema(nodeServiceMethods.ByName("GetReport")),
+			connect.WithClientOptions(opts...),
+		),
+		reloadPrices: connect.NewClient[v1.ReloadPricesRequest, v1.ReloadPricesResponse](
+			httpClient,
+			baseURL+NodeServiceReloadPricesProcedure,
+			connect.WithSchema(nodeServiceMethods.ByName("ReloadPrices")),
 			connect.WithClientOptions(opts...),
 		),
 		connectPeer: connect.NewClient[v1.ConnectPeerRequest, v1.ConnectPeerResponse](
@@ -646,6 +730,42 @@ func NewNodeServiceClient(httpClient connect.HTTPClient, baseURL string, opts ..
 			connect.WithSchema(nodeServiceMethods.ByName("QuoteChannel")),
 			connect.WithClientOptions(opts...),
 		),
+		createOffer: connect.NewClient[v1.CreateOfferRequest, v1.CreateOfferResponse](
+			httpClient,
+			baseURL+NodeServiceCreateOfferProcedure,
+			connect.WithSchema(nodeServiceMethods.ByName("CreateOffer")),
+			connect.WithClientOptions(opts...),
+		),
+		listOffers: connect.NewClient[v1.ListOffersRequest, v1.ListOffersResponse](
+			httpClient,
+			baseURL+NodeServiceListOffersProcedure,
+			connect.WithSchema(nodeServiceMethods.ByName("ListOffers")),
+			connect.WithClientOptions(opts...),
+		),
+		withdrawOffer: connect.NewClient[v1.WithdrawOfferRequest, v1.WithdrawOfferResponse](
+			httpClient,
+			baseURL+NodeServiceWithdrawOfferProcedure,
+			connect.WithSchema(nodeServiceMethods.ByName("WithdrawOffer")),
+			connect.WithClientOptions(opts...),
+		),
+		setReceiving: connect.NewClient[v1.SetReceivingRequest, v1.SetReceivingResponse](
+			httpClient,
+			baseURL+NodeServiceSetReceivingProcedure,
+			connect.WithSchema(nodeServiceMethods.ByName("SetReceiving")),
+			connect.WithClientOptions(opts...),
+		),
+		getReceiving: connect.NewClient[v1.GetReceivingRequest, v1.GetReceivingResponse](
+			httpClient,
+			baseURL+NodeServiceGetReceivingProcedure,
+			connect.WithSchema(nodeServiceMethods.ByName("GetReceiving")),
+			connect.WithClientOptions(opts...),
+		),
+		requestInvoice: connect.NewClient[v1.RequestInvoiceRequest, v1.RequestInvoiceResponse](
+			httpClient,
+			baseURL+NodeServiceRequestInvoiceProcedure,
+			connect.WithSchema(nodeServiceMethods.ByName("RequestInvoice")),
+			connect.WithClientOptions(opts...),
+		),
 		createInvoice: connect.NewClient[v1.CreateInvoiceRequest, v1.CreateInvoiceResponse](
 			httpClient,
 			baseURL+NodeServiceCreateInvoiceProcedure,
@@ -710,6 +830,24 @@ func NewNodeServiceClient(httpClient connect.HTTPClient, baseURL string, opts ..
 			httpClient,
 			baseURL+NodeServicePayLightningAddressProcedure,
 			connect.WithSchema(nodeServiceMethods.ByName("PayLightningAddress")),
+			connect.WithClientOptions(opts...),
+		),
+		payOffer: connect.NewClient[v1.PayOfferRequest, v1.PayOfferResponse](
+			httpClient,
+			baseURL+NodeServicePayOfferProcedure,
+			connect.WithSchema(nodeServiceMethods.ByName("PayOffer")),
+			connect.WithClientOptions(opts...),
+		),
+		resolveWithdrawCode: connect.NewClient[v1.ResolveWithdrawCodeRequest, v1.ResolveWithdrawCodeResponse](
+			httpClient,
+			baseURL+NodeServiceResolveWithdrawCodeProcedure,
+			connect.WithSchema(nodeServiceMethods.ByName("ResolveWithdrawCode")),
+			connect.WithClientOptions(opts...),
+		),
+		redeemWithdrawCode: connect.NewClient[v1.RedeemWithdrawCodeRequest, v1.RedeemWithdrawCodeResponse](
+			httpClient,
+			baseURL+NodeServiceRedeemWithdrawCodeProcedure,
+			connect.WithSchema(nodeServiceMethods.ByName("RedeemWithdrawCode")),
 			connect.WithClientOptions(opts...),
 		),
 		keysend: connect.NewClient[v1.KeysendRequest, v1.KeysendResponse](
@@ -859,6 +997,7 @@ type nodeServiceClient struct {
 	getRecovery             *connect.Client[v1.GetRecoveryRequest, v1.GetRecoveryResponse]
 	recover                 *connect.Client[v1.RecoverRequest, v1.RecoverResponse]
 	createToken             *connect.Client[v1.CreateTokenRequest, v1.CreateTokenResponse]
+	rotateToken             *connect.Client[v1.RotateTokenRequest, v1.RotateTokenResponse]
 	revokeToken             *connect.Client[v1.RevokeTokenRequest, v1.RevokeTokenResponse]
 	listTokens              *connect.Client[v1.ListTokensRequest, v1.ListTokensResponse]
 	listAuditLog            *connect.Client[v1.ListAuditLogRequest, v1.ListAuditLogResponse]
@@ -869,8 +1008,11 @@ type nodeServiceClient struct {
 	signMessage             *connect.Client[v1.SignMessageRequest, v1.SignMessageResponse]
 	verifyMessage           *connect.Client[v1.VerifyMessageRequest, v1.VerifyMessageResponse]
 	getBalance              *connect.Client[v1.GetBalanceRequest, v1.GetBalanceResponse]
+	listHistory             *connect.Client[v1.ListHistoryRequest, v1.ListHistoryResponse]
 	subscribeEvents         *connect.Client[v1.SubscribeEventsRequest, v1.SubscribeEventsResponse]
 	exportBooks             *connect.Client[v1.ExportBooksRequest, v1.ExportBooksResponse]
+	getReport               *connect.Client[v1.GetReportRequest, v1.GetReportResponse]
+	reloadPrices            *connect.Client[v1.ReloadPricesRequest, v1.ReloadPricesResponse]
 	connectPeer             *connect.Client[v1.ConnectPeerRequest, v1.ConnectPeerResponse]
 	disconnectPeer          *connect.Client[v1.DisconnectPeerRequest, v1.DisconnectPeerResponse]
 	setForeground           *connect.Client[v1.SetForegroundRequest, v1.SetForegroundResponse]
@@ -886,6 +1028,12 @@ type nodeServiceClient struct {
 	closeChannel            *connect.Client[v1.CloseChannelRequest, v1.CloseChannelResponse]
 	setChannelPolicy        *connect.Client[v1.SetChannelPolicyRequest, v1.SetChannelPolicyResponse]
 	quoteChannel            *connect.Client[v1.QuoteChannelRequest, v1.QuoteChannelResponse]
+	createOffer             *connect.Client[v1.CreateOfferRequest, v1.CreateOfferResponse]
+	listOffers              *connect.Client[v1.ListOffersRequest, v1.ListOffersResponse]
+	withdrawOffer           *connect.Client[v1.WithdrawOfferRequest, v1.WithdrawOfferResponse]
+	setReceiving            *connect.Client[v1.SetReceivingRequest, v1.SetReceivingResponse]
+	getReceiving            *connect.Client[v1.GetReceivingRequest, v1.GetReceivingResponse]
+	requestInvoice          *connect.Client[v1.RequestInvoiceRequest, v1.RequestInvoiceResponse]
 	createInvoice           *connect.Client[v1.CreateInvoiceRequest, v1.CreateInvoiceResponse]
 	settleInvoice           *connect.Client[v1.SettleInvoiceRequest, v1.SettleInvoiceResponse]
 	cancelInvoice           *connect.Client[v1.CancelInvoiceRequest, v1.CancelInvoiceResponse]
@@ -897,6 +1045,9 @@ type nodeServiceClient struct {
 	decodeDestination       *connect.Client[v1.DecodeDestinationRequest, v1.DecodeDestinationResponse]
 	resolveLightningAddress *connect.Client[v1.ResolveLightningAddressRequest, v1.ResolveLightningAddressResponse]
 	payLightningAddress     *connect.Client[v1.PayLightningAddressRequest, v1.PayLightningAddressResponse]
+	payOffer                *connect.Client[v1.PayOfferRequest, v1.PayOfferResponse]
+	resolveWithdrawCode     *connect.Client[v1.ResolveWithdrawCodeRequest, v1.ResolveWithdrawCodeResponse]
+	redeemWithdrawCode      *connect.Client[v1.RedeemWithdrawCodeRequest, v1.RedeemWithdrawCodeResponse]
 	keysend                 *connect.Client[v1.KeysendRequest, v1.KeysendResponse]
 	getPayment              *connect.Client[v1.GetPaymentRequest, v1.GetPaymentResponse]
 	listPayments            *connect.Client[v1.ListPaymentsRequest, v1.ListPaymentsResponse]
@@ -1060,6 +1211,15 @@ func (c *nodeServiceClient) CreateToken(ctx context.Context, req *v1.CreateToken
 	return nil, err
 }
 
+// RotateToken calls spliced.v1.NodeService.RotateToken.
+func (c *nodeServiceClient) RotateToken(ctx context.Context, req *v1.RotateTokenRequest) (*v1.RotateTokenResponse, error) {
+	response, err := c.rotateToken.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // RevokeToken calls spliced.v1.NodeService.RevokeToken.
 func (c *nodeServiceClient) RevokeToken(ctx context.Context, req *v1.RevokeTokenRequest) (*v1.RevokeTokenResponse, error) {
 	response, err := c.revokeToken.CallUnary(ctx, connect.NewRequest(req))
@@ -1150,6 +1310,15 @@ func (c *nodeServiceClient) GetBalance(ctx context.Context, req *v1.GetBalanceRe
 	return nil, err
 }
 
+// ListHistory calls spliced.v1.NodeService.ListHistory.
+func (c *nodeServiceClient) ListHistory(ctx context.Context, req *v1.ListHistoryRequest) (*v1.ListHistoryResponse, error) {
+	response, err := c.listHistory.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // SubscribeEvents calls spliced.v1.NodeService.SubscribeEvents.
 func (c *nodeServiceClient) SubscribeEvents(ctx context.Context, req *v1.SubscribeEventsRequest) (*connect.ServerStreamForClient[v1.SubscribeEventsResponse], error) {
 	return c.subscribeEvents.CallServerStream(ctx, connect.NewRequest(req))
@@ -1158,6 +1327,24 @@ func (c *nodeServiceClient) SubscribeEvents(ctx context.Context, req *v1.Subscri
 // ExportBooks calls spliced.v1.NodeService.ExportBooks.
 func (c *nodeServiceClient) ExportBooks(ctx context.Context, req *v1.ExportBooksRequest) (*connect.ServerStreamForClient[v1.ExportBooksResponse], error) {
 	return c.exportBooks.CallServerStream(ctx, connect.NewRequest(req))
+}
+
+// GetReport calls spliced.v1.NodeService.GetReport.
+func (c *nodeServiceClient) GetReport(ctx context.Context, req *v1.GetReportRequest) (*v1.GetReportResponse, error) {
+	response, err := c.getReport.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// ReloadPrices calls spliced.v1.NodeService.ReloadPrices.
+func (c *nodeServiceClient) ReloadPrices(ctx context.Context, req *v1.ReloadPricesRequest) (*v1.ReloadPricesResponse, error) {
+	response, err := c.reloadPrices.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
 }
 
 // ConnectPeer calls spliced.v1.NodeService.ConnectPeer.
@@ -1295,6 +1482,60 @@ func (c *nodeServiceClient) QuoteChannel(ctx context.Context, req *v1.QuoteChann
 	return nil, err
 }
 
+// CreateOffer calls spliced.v1.NodeService.CreateOffer.
+func (c *nodeServiceClient) CreateOffer(ctx context.Context, req *v1.CreateOfferRequest) (*v1.CreateOfferResponse, error) {
+	response, err := c.createOffer.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// ListOffers calls spliced.v1.NodeService.ListOffers.
+func (c *nodeServiceClient) ListOffers(ctx context.Context, req *v1.ListOffersRequest) (*v1.ListOffersResponse, error) {
+	response, err := c.listOffers.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// WithdrawOffer calls spliced.v1.NodeService.WithdrawOffer.
+func (c *nodeServiceClient) WithdrawOffer(ctx context.Context, req *v1.WithdrawOfferRequest) (*v1.WithdrawOfferResponse, error) {
+	response, err := c.withdrawOffer.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// SetReceiving calls spliced.v1.NodeService.SetReceiving.
+func (c *nodeServiceClient) SetReceiving(ctx context.Context, req *v1.SetReceivingRequest) (*v1.SetReceivingResponse, error) {
+	response, err := c.setReceiving.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// GetReceiving calls spliced.v1.NodeService.GetReceiving.
+func (c *nodeServiceClient) GetReceiving(ctx context.Context, req *v1.GetReceivingRequest) (*v1.GetReceivingResponse, error) {
+	response, err := c.getReceiving.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// RequestInvoice calls spliced.v1.NodeService.RequestInvoice.
+func (c *nodeServiceClient) RequestInvoice(ctx context.Context, req *v1.RequestInvoiceRequest) (*v1.RequestInvoiceResponse, error) {
+	response, err := c.requestInvoice.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // CreateInvoice calls spliced.v1.NodeService.CreateInvoice.
 func (c *nodeServiceClient) CreateInvoice(ctx context.Context, req *v1.CreateInvoiceRequest) (*v1.CreateInvoiceResponse, error) {
 	response, err := c.createInvoice.CallUnary(ctx, connect.NewRequest(req))
@@ -1388,6 +1629,33 @@ func (c *nodeServiceClient) ResolveLightningAddress(ctx context.Context, req *v1
 // PayLightningAddress calls spliced.v1.NodeService.PayLightningAddress.
 func (c *nodeServiceClient) PayLightningAddress(ctx context.Context, req *v1.PayLightningAddressRequest) (*v1.PayLightningAddressResponse, error) {
 	response, err := c.payLightningAddress.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// PayOffer calls spliced.v1.NodeService.PayOffer.
+func (c *nodeServiceClient) PayOffer(ctx context.Context, req *v1.PayOfferRequest) (*v1.PayOfferResponse, error) {
+	response, err := c.payOffer.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// ResolveWithdrawCode calls spliced.v1.NodeService.ResolveWithdrawCode.
+func (c *nodeServiceClient) ResolveWithdrawCode(ctx context.Context, req *v1.ResolveWithdrawCodeRequest) (*v1.ResolveWithdrawCodeResponse, error) {
+	response, err := c.resolveWithdrawCode.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// RedeemWithdrawCode calls spliced.v1.NodeService.RedeemWithdrawCode.
+func (c *nodeServiceClient) RedeemWithdrawCode(ctx context.Context, req *v1.RedeemWithdrawCodeRequest) (*v1.RedeemWithdrawCodeResponse, error) {
+	response, err := c.redeemWithdrawCode.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -1622,7 +1890,11 @@ type NodeServiceHandler interface {
 	Recover(context.Context, *v1.RecoverRequest) (*v1.RecoverResponse, error)
 	// CreateToken makes a named token. A repeat with the same terms returns the same secret.
 	CreateToken(context.Context, *v1.CreateTokenRequest) (*v1.CreateTokenResponse, error)
-	// RevokeToken ends a named token. Once it has answered, no machine begins a call with that token.
+	// RotateToken gives a named token a new secret, even if it has expired or been revoked. It keeps its idempotency keys,
+	// its queued splices and what it has spent.
+	RotateToken(context.Context, *v1.RotateTokenRequest) (*v1.RotateTokenResponse, error)
+	// RevokeToken ends a named token, and cancels the splices that it has queued. Once it has answered, no machine begins
+	// a call with that token. It is safe to repeat.
 	RevokeToken(context.Context, *v1.RevokeTokenRequest) (*v1.RevokeTokenResponse, error)
 	// ListTokens lists the named tokens in order of name, without their secrets.
 	ListTokens(context.Context, *v1.ListTokensRequest) (*v1.ListTokensResponse, error)
@@ -1641,11 +1913,17 @@ type NodeServiceHandler interface {
 	// VerifyMessage says whether a node, which need not be known to this one, has signed a text.
 	VerifyMessage(context.Context, *v1.VerifyMessageRequest) (*v1.VerifyMessageResponse, error)
 	GetBalance(context.Context, *v1.GetBalanceRequest) (*v1.GetBalanceResponse, error)
+	// ListHistory lists a phone's payments, receipts, deposits and payouts together, newest first.
+	ListHistory(context.Context, *v1.ListHistoryRequest) (*v1.ListHistoryResponse, error)
 	// SubscribeEvents streams changes once they are durable. Any machine resumes from a cursor.
 	SubscribeEvents(context.Context, *v1.SubscribeEventsRequest, *connect.ServerStream[v1.SubscribeEventsResponse]) error
 	// ExportBooks streams every movement of the node's money, in no order, and then sets their sums
 	// against its balances. The command `spliced export` sorts them.
 	ExportBooks(context.Context, *v1.ExportBooksRequest, *connect.ServerStream[v1.ExportBooksResponse]) error
+	// GetReport sets a period's income against its fees. It reads all the books, as an export does.
+	GetReport(context.Context, *v1.GetReportRequest) (*v1.GetReportResponse, error)
+	// ReloadPrices has the machine that answers take the fees of forwarding, trampoline and liquidity from its settings again.
+	ReloadPrices(context.Context, *v1.ReloadPricesRequest) (*v1.ReloadPricesResponse, error)
 	// ConnectPeer keeps a connection to a peer, across restarts too.
 	ConnectPeer(context.Context, *v1.ConnectPeerRequest) (*v1.ConnectPeerResponse, error)
 	DisconnectPeer(context.Context, *v1.DisconnectPeerRequest) (*v1.DisconnectPeerResponse, error)
@@ -1673,6 +1951,17 @@ type NodeServiceHandler interface {
 	SetChannelPolicy(context.Context, *v1.SetChannelPolicyRequest) (*v1.SetChannelPolicyResponse, error)
 	// QuoteChannel asks the hub what it would keep of a payment to open a channel for it.
 	QuoteChannel(context.Context, *v1.QuoteChannelRequest) (*v1.QuoteChannelResponse, error)
+	// CreateOffer makes a BOLT 12 offer, which is reached and paid through the hub of the wallet's policy for receiving.
+	CreateOffer(context.Context, *v1.CreateOfferRequest) (*v1.CreateOfferResponse, error)
+	// ListOffers includes those that are withdrawn or have expired.
+	ListOffers(context.Context, *v1.ListOffersRequest) (*v1.ListOffersResponse, error)
+	// WithdrawOffer has further requests for its invoices refused. One that is out can be paid for up to an hour.
+	WithdrawOffer(context.Context, *v1.WithdrawOfferRequest) (*v1.WithdrawOfferResponse, error)
+	// SetReceiving sets a wallet's standing fee policy. Its invoices then buy room whenever their payments find none.
+	SetReceiving(context.Context, *v1.SetReceivingRequest) (*v1.SetReceivingResponse, error)
+	GetReceiving(context.Context, *v1.GetReceivingRequest) (*v1.GetReceivingResponse, error)
+	// RequestInvoice has a hub fetch an invoice from a wallet whose policy names it, and wakes the wallet if it is asleep.
+	RequestInvoice(context.Context, *v1.RequestInvoiceRequest) (*v1.RequestInvoiceResponse, error)
 	CreateInvoice(context.Context, *v1.CreateInvoiceRequest) (*v1.CreateInvoiceResponse, error)
 	// SettleInvoice accepts a held payment.
 	SettleInvoice(context.Context, *v1.SettleInvoiceRequest) (*v1.SettleInvoiceResponse, error)
@@ -1694,6 +1983,12 @@ type NodeServiceHandler interface {
 	ResolveLightningAddress(context.Context, *v1.ResolveLightningAddressRequest) (*v1.ResolveLightningAddressResponse, error)
 	// PayLightningAddress gets an invoice from that server and pays it. It succeeds only if the payment has.
 	PayLightningAddress(context.Context, *v1.PayLightningAddressRequest) (*v1.PayLightningAddressResponse, error)
+	// PayOffer gets an invoice from the issuer of a BOLT 12 offer and pays it. It succeeds only if the payment has.
+	PayOffer(context.Context, *v1.PayOfferRequest) (*v1.PayOfferResponse, error)
+	// ResolveWithdrawCode asks the server of an LNURL-withdraw code how much it would pay.
+	ResolveWithdrawCode(context.Context, *v1.ResolveWithdrawCodeRequest) (*v1.ResolveWithdrawCodeResponse, error)
+	// RedeemWithdrawCode asks that server to pay one of this node's invoices. It is safe to repeat.
+	RedeemWithdrawCode(context.Context, *v1.RedeemWithdrawCodeRequest) (*v1.RedeemWithdrawCodeResponse, error)
 	// Keysend pays without an invoice, and succeeds only if the payment has.
 	Keysend(context.Context, *v1.KeysendRequest) (*v1.KeysendResponse, error)
 	GetPayment(context.Context, *v1.GetPaymentRequest) (*v1.GetPaymentResponse, error)
@@ -1840,6 +2135,12 @@ func NewNodeServiceHandler(svc NodeServiceHandler, opts ...connect.HandlerOption
 		connect.WithSchema(nodeServiceMethods.ByName("CreateToken")),
 		connect.WithHandlerOptions(opts...),
 	)
+	nodeServiceRotateTokenHandler := connect.NewUnaryHandlerSimple(
+		NodeServiceRotateTokenProcedure,
+		svc.RotateToken,
+		connect.WithSchema(nodeServiceMethods.ByName("RotateToken")),
+		connect.WithHandlerOptions(opts...),
+	)
 	nodeServiceRevokeTokenHandler := connect.NewUnaryHandlerSimple(
 		NodeServiceRevokeTokenProcedure,
 		svc.RevokeToken,
@@ -1900,6 +2201,12 @@ func NewNodeServiceHandler(svc NodeServiceHandler, opts ...connect.HandlerOption
 		connect.WithSchema(nodeServiceMethods.ByName("GetBalance")),
 		connect.WithHandlerOptions(opts...),
 	)
+	nodeServiceListHistoryHandler := connect.NewUnaryHandlerSimple(
+		NodeServiceListHistoryProcedure,
+		svc.ListHistory,
+		connect.WithSchema(nodeServiceMethods.ByName("ListHistory")),
+		connect.WithHandlerOptions(opts...),
+	)
 	nodeServiceSubscribeEventsHandler := connect.NewServerStreamHandlerSimple(
 		NodeServiceSubscribeEventsProcedure,
 		svc.SubscribeEvents,
@@ -1910,6 +2217,18 @@ func NewNodeServiceHandler(svc NodeServiceHandler, opts ...connect.HandlerOption
 		NodeServiceExportBooksProcedure,
 		svc.ExportBooks,
 		connect.WithSchema(nodeServiceMethods.ByName("ExportBooks")),
+		connect.WithHandlerOptions(opts...),
+	)
+	nodeServiceGetReportHandler := connect.NewUnaryHandlerSimple(
+		NodeServiceGetReportProcedure,
+		svc.GetReport,
+		connect.WithSchema(nodeServiceMethods.ByName("GetReport")),
+		connect.WithHandlerOptions(opts...),
+	)
+	nodeServiceReloadPricesHandler := connect.NewUnaryHandlerSimple(
+		NodeServiceReloadPricesProcedure,
+		svc.ReloadPrices,
+		connect.WithSchema(nodeServiceMethods.ByName("ReloadPrices")),
 		connect.WithHandlerOptions(opts...),
 	)
 	nodeServiceConnectPeerHandler := connect.NewUnaryHandlerSimple(
@@ -2002,6 +2321,42 @@ func NewNodeServiceHandler(svc NodeServiceHandler, opts ...connect.HandlerOption
 		connect.WithSchema(nodeServiceMethods.ByName("QuoteChannel")),
 		connect.WithHandlerOptions(opts...),
 	)
+	nodeServiceCreateOfferHandler := connect.NewUnaryHandlerSimple(
+		NodeServiceCreateOfferProcedure,
+		svc.CreateOffer,
+		connect.WithSchema(nodeServiceMethods.ByName("CreateOffer")),
+		connect.WithHandlerOptions(opts...),
+	)
+	nodeServiceListOffersHandler := connect.NewUnaryHandlerSimple(
+		NodeServiceListOffersProcedure,
+		svc.ListOffers,
+		connect.WithSchema(nodeServiceMethods.ByName("ListOffers")),
+		connect.WithHandlerOptions(opts...),
+	)
+	nodeServiceWithdrawOfferHandler := connect.NewUnaryHandlerSimple(
+		NodeServiceWithdrawOfferProcedure,
+		svc.WithdrawOffer,
+		connect.WithSchema(nodeServiceMethods.ByName("WithdrawOffer")),
+		connect.WithHandlerOptions(opts...),
+	)
+	nodeServiceSetReceivingHandler := connect.NewUnaryHandlerSimple(
+		NodeServiceSetReceivingProcedure,
+		svc.SetReceiving,
+		connect.WithSchema(nodeServiceMethods.ByName("SetReceiving")),
+		connect.WithHandlerOptions(opts...),
+	)
+	nodeServiceGetReceivingHandler := connect.NewUnaryHandlerSimple(
+		NodeServiceGetReceivingProcedure,
+		svc.GetReceiving,
+		connect.WithSchema(nodeServiceMethods.ByName("GetReceiving")),
+		connect.WithHandlerOptions(opts...),
+	)
+	nodeServiceRequestInvoiceHandler := connect.NewUnaryHandlerSimple(
+		NodeServiceRequestInvoiceProcedure,
+		svc.RequestInvoice,
+		connect.WithSchema(nodeServiceMethods.ByName("RequestInvoice")),
+		connect.WithHandlerOptions(opts...),
+	)
 	nodeServiceCreateInvoiceHandler := connect.NewUnaryHandlerSimple(
 		NodeServiceCreateInvoiceProcedure,
 		svc.CreateInvoice,
@@ -2066,6 +2421,24 @@ func NewNodeServiceHandler(svc NodeServiceHandler, opts ...connect.HandlerOption
 		NodeServicePayLightningAddressProcedure,
 		svc.PayLightningAddress,
 		connect.WithSchema(nodeServiceMethods.ByName("PayLightningAddress")),
+		connect.WithHandlerOptions(opts...),
+	)
+	nodeServicePayOfferHandler := connect.NewUnaryHandlerSimple(
+		NodeServicePayOfferProcedure,
+		svc.PayOffer,
+		connect.WithSchema(nodeServiceMethods.ByName("PayOffer")),
+		connect.WithHandlerOptions(opts...),
+	)
+	nodeServiceResolveWithdrawCodeHandler := connect.NewUnaryHandlerSimple(
+		NodeServiceResolveWithdrawCodeProcedure,
+		svc.ResolveWithdrawCode,
+		connect.WithSchema(nodeServiceMethods.ByName("ResolveWithdrawCode")),
+		connect.WithHandlerOptions(opts...),
+	)
+	nodeServiceRedeemWithdrawCodeHandler := connect.NewUnaryHandlerSimple(
+		NodeServiceRedeemWithdrawCodeProcedure,
+		svc.RedeemWithdrawCode,
+		connect.WithSchema(nodeServiceMethods.ByName("RedeemWithdrawCode")),
 		connect.WithHandlerOptions(opts...),
 	)
 	nodeServiceKeysendHandler := connect.NewUnaryHandlerSimple(
@@ -2228,6 +2601,8 @@ func NewNodeServiceHandler(svc NodeServiceHandler, opts ...connect.HandlerOption
 			nodeServiceRecoverHandler.ServeHTTP(w, r)
 		case NodeServiceCreateTokenProcedure:
 			nodeServiceCreateTokenHandler.ServeHTTP(w, r)
+		case NodeServiceRotateTokenProcedure:
+			nodeServiceRotateTokenHandler.ServeHTTP(w, r)
 		case NodeServiceRevokeTokenProcedure:
 			nodeServiceRevokeTokenHandler.ServeHTTP(w, r)
 		case NodeServiceListTokensProcedure:
@@ -2248,10 +2623,16 @@ func NewNodeServiceHandler(svc NodeServiceHandler, opts ...connect.HandlerOption
 			nodeServiceVerifyMessageHandler.ServeHTTP(w, r)
 		case NodeServiceGetBalanceProcedure:
 			nodeServiceGetBalanceHandler.ServeHTTP(w, r)
+		case NodeServiceListHistoryProcedure:
+			nodeServiceListHistoryHandler.ServeHTTP(w, r)
 		case NodeServiceSubscribeEventsProcedure:
 			nodeServiceSubscribeEventsHandler.ServeHTTP(w, r)
 		case NodeServiceExportBooksProcedure:
 			nodeServiceExportBooksHandler.ServeHTTP(w, r)
+		case NodeServiceGetReportProcedure:
+			nodeServiceGetReportHandler.ServeHTTP(w, r)
+		case NodeServiceReloadPricesProcedure:
+			nodeServiceReloadPricesHandler.ServeHTTP(w, r)
 		case NodeServiceConnectPeerProcedure:
 			nodeServiceConnectPeerHandler.ServeHTTP(w, r)
 		case NodeServiceDisconnectPeerProcedure:
@@ -2282,6 +2663,18 @@ func NewNodeServiceHandler(svc NodeServiceHandler, opts ...connect.HandlerOption
 			nodeServiceSetChannelPolicyHandler.ServeHTTP(w, r)
 		case NodeServiceQuoteChannelProcedure:
 			nodeServiceQuoteChannelHandler.ServeHTTP(w, r)
+		case NodeServiceCreateOfferProcedure:
+			nodeServiceCreateOfferHandler.ServeHTTP(w, r)
+		case NodeServiceListOffersProcedure:
+			nodeServiceListOffersHandler.ServeHTTP(w, r)
+		case NodeServiceWithdrawOfferProcedure:
+			nodeServiceWithdrawOfferHandler.ServeHTTP(w, r)
+		case NodeServiceSetReceivingProcedure:
+			nodeServiceSetReceivingHandler.ServeHTTP(w, r)
+		case NodeServiceGetReceivingProcedure:
+			nodeServiceGetReceivingHandler.ServeHTTP(w, r)
+		case NodeServiceRequestInvoiceProcedure:
+			nodeServiceRequestInvoiceHandler.ServeHTTP(w, r)
 		case NodeServiceCreateInvoiceProcedure:
 			nodeServiceCreateInvoiceHandler.ServeHTTP(w, r)
 		case NodeServiceSettleInvoiceProcedure:
@@ -2304,6 +2697,12 @@ func NewNodeServiceHandler(svc NodeServiceHandler, opts ...connect.HandlerOption
 			nodeServiceResolveLightningAddressHandler.ServeHTTP(w, r)
 		case NodeServicePayLightningAddressProcedure:
 			nodeServicePayLightningAddressHandler.ServeHTTP(w, r)
+		case NodeServicePayOfferProcedure:
+			nodeServicePayOfferHandler.ServeHTTP(w, r)
+		case NodeServiceResolveWithdrawCodeProcedure:
+			nodeServiceResolveWithdrawCodeHandler.ServeHTTP(w, r)
+		case NodeServiceRedeemWithdrawCodeProcedure:
+			nodeServiceRedeemWithdrawCodeHandler.ServeHTTP(w, r)
 		case NodeServiceKeysendProcedure:
 			nodeServiceKeysendHandler.ServeHTTP(w, r)
 		case NodeServiceGetPaymentProcedure:
@@ -2419,6 +2818,10 @@ func (UnimplementedNodeServiceHandler) CreateToken(context.Context, *v1.CreateTo
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("spliced.v1.NodeService.CreateToken is not implemented"))
 }
 
+func (UnimplementedNodeServiceHandler) RotateToken(context.Context, *v1.RotateTokenRequest) (*v1.RotateTokenResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("spliced.v1.NodeService.RotateToken is not implemented"))
+}
+
 func (UnimplementedNodeServiceHandler) RevokeToken(context.Context, *v1.RevokeTokenRequest) (*v1.RevokeTokenResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("spliced.v1.NodeService.RevokeToken is not implemented"))
 }
@@ -2459,12 +2862,24 @@ func (UnimplementedNodeServiceHandler) GetBalance(context.Context, *v1.GetBalanc
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("spliced.v1.NodeService.GetBalance is not implemented"))
 }
 
+func (UnimplementedNodeServiceHandler) ListHistory(context.Context, *v1.ListHistoryRequest) (*v1.ListHistoryResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("spliced.v1.NodeService.ListHistory is not implemented"))
+}
+
 func (UnimplementedNodeServiceHandler) SubscribeEvents(context.Context, *v1.SubscribeEventsRequest, *connect.ServerStream[v1.SubscribeEventsResponse]) error {
 	return connect.NewError(connect.CodeUnimplemented, errors.New("spliced.v1.NodeService.SubscribeEvents is not implemented"))
 }
 
 func (UnimplementedNodeServiceHandler) ExportBooks(context.Context, *v1.ExportBooksRequest, *connect.ServerStream[v1.ExportBooksResponse]) error {
 	return connect.NewError(connect.CodeUnimplemented, errors.New("spliced.v1.NodeService.ExportBooks is not implemented"))
+}
+
+func (UnimplementedNodeServiceHandler) GetReport(context.Context, *v1.GetReportRequest) (*v1.GetReportResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("spliced.v1.NodeService.GetReport is not implemented"))
+}
+
+func (UnimplementedNodeServiceHandler) ReloadPrices(context.Context, *v1.ReloadPricesRequest) (*v1.ReloadPricesResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("spliced.v1.NodeService.ReloadPrices is not implemented"))
 }
 
 func (UnimplementedNodeServiceHandler) ConnectPeer(context.Context, *v1.ConnectPeerRequest) (*v1.ConnectPeerResponse, error) {
@@ -2527,6 +2942,30 @@ func (UnimplementedNodeServiceHandler) QuoteChannel(context.Context, *v1.QuoteCh
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("spliced.v1.NodeService.QuoteChannel is not implemented"))
 }
 
+func (UnimplementedNodeServiceHandler) CreateOffer(context.Context, *v1.CreateOfferRequest) (*v1.CreateOfferResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("spliced.v1.NodeService.CreateOffer is not implemented"))
+}
+
+func (UnimplementedNodeServiceHandler) ListOffers(context.Context, *v1.ListOffersRequest) (*v1.ListOffersResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("spliced.v1.NodeService.ListOffers is not implemented"))
+}
+
+func (UnimplementedNodeServiceHandler) WithdrawOffer(context.Context, *v1.WithdrawOfferRequest) (*v1.WithdrawOfferResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("spliced.v1.NodeService.WithdrawOffer is not implemented"))
+}
+
+func (UnimplementedNodeServiceHandler) SetReceiving(context.Context, *v1.SetReceivingRequest) (*v1.SetReceivingResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("spliced.v1.NodeService.SetReceiving is not implemented"))
+}
+
+func (UnimplementedNodeServiceHandler) GetReceiving(context.Context, *v1.GetReceivingRequest) (*v1.GetReceivingResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("spliced.v1.NodeService.GetReceiving is not implemented"))
+}
+
+func (UnimplementedNodeServiceHandler) RequestInvoice(context.Context, *v1.RequestInvoiceRequest) (*v1.RequestInvoiceResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("spliced.v1.NodeService.RequestInvoice is not implemented"))
+}
+
 func (UnimplementedNodeServiceHandler) CreateInvoice(context.Context, *v1.CreateInvoiceRequest) (*v1.CreateInvoiceResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("spliced.v1.NodeService.CreateInvoice is not implemented"))
 }
@@ -2569,6 +3008,18 @@ func (UnimplementedNodeServiceHandler) ResolveLightningAddress(context.Context, 
 
 func (UnimplementedNodeServiceHandler) PayLightningAddress(context.Context, *v1.PayLightningAddressRequest) (*v1.PayLightningAddressResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("spliced.v1.NodeService.PayLightningAddress is not implemented"))
+}
+
+func (UnimplementedNodeServiceHandler) PayOffer(context.Context, *v1.PayOfferRequest) (*v1.PayOfferResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("spliced.v1.NodeService.PayOffer is not implemented"))
+}
+
+func (UnimplementedNodeServiceHandler) ResolveWithdrawCode(context.Context, *v1.ResolveWithdrawCodeRequest) (*v1.ResolveWithdrawCodeResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("spliced.v1.NodeService.ResolveWithdrawCode is not implemented"))
+}
+
+func (UnimplementedNodeServiceHandler) RedeemWithdrawCode(context.Context, *v1.RedeemWithdrawCodeRequest) (*v1.RedeemWithdrawCodeResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("spliced.v1.NodeService.RedeemWithdrawCode is not implemented"))
 }
 
 func (UnimplementedNodeServiceHandler) Keysend(context.Context, *v1.KeysendRequest) (*v1.KeysendResponse, error) {

@@ -1,0 +1,130 @@
+package books_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"harborlane.example/spliced/internal/base/ln"
+	"harborlane.example/spliced/internal/bolt/invoice"
+	"harborlane.example/spliced/internal/contract/group/grouptest"
+	"harborlane.example/spliced/internal/contract/keyspace"
+	"harborlane.example/spliced/internal/contract/op"
+	"harborlane.example/spliced/internal/groups/shard/mailbox"
+	"harborlane.example/spliced/internal/lab/rig"
+)
+
+var waking = rig.Options{HoldFor: 20 * time.Second}
+
+func (a *arrival) request(n *rig.Node, amount ln.Msat) *grouptest.Call {
+	call := a.hub.ShardOf(n.ID[:]).Call(&op.RequestInvoice{Peer: n.ID, Amount: amount, DescriptionHash: [32]byte{7}})
+	a.Run()
+	return call
+}
+
+func (a *arrival) requestWakes() (n int) {
+	for _, w := range rig.Events[op.Wake](a.hub) {
+		if w.Reason == op.WakeRequest {
+			n++
+		}
+	}
+	return n
+}
+
+func (a *arrival) payRequested(call *grouptest.Call) {
+	inv, err := invoice.Decode(rig.Answer[op.RequestedInvoice](a.World, call).Text)
+	require.NoError(a.T, err)
+	require.Equal(a.T, [32]byte{7}, *inv.DescriptionHash)
+	a.pay = &op.Pay{Key: a.Key(), Payee: inv.Payee, Hash: inv.Hash, Secret: inv.Secret, Amount: inv.Amount, FinalDelta: inv.FinalDelta, Hints: inv.Hints}
+	a.send()
+	require.Equal(a.T, op.PaymentSucceeded, a.payment().Status)
+}
+
+func TestASleepingPhoneWithNoChannelIsAskedForAnInvoiceAndPaid(t *testing.T) {
+	a := newArrival(t, waking, rig.Options{})
+	n, wire := a.newcomer()
+	a.setPolicy(n, paysTheFee)
+	wire.Cut()
+	call := a.request(n, firstAmount)
+	a.Advance(5 * time.Second)
+	require.Nil(t, call.Answer)
+	require.Equal(t, 1, a.requestWakes())
+
+	n.Restart()
+	wire.Reconnect()
+	a.Advance(time.Second)
+	a.payRequested(call)
+	require.Equal(t, firstAmount-openingFee, n.Channels()[0].Local)
+	require.Len(t, n.Groups[1].Keys(keyspace.InvoiceRows), 1, "it is listed once it is paid")
+}
+
+func TestAPolicyThatPaysNoFeeAnswersForWhatFits(t *testing.T) {
+	a := newArrival(t, waking, rig.Options{})
+	a.setPolicy(a.phone.Node, op.Receiving{MinAmount: 1000})
+	require.Equal(t, op.Rejected, a.request(a.phone.Node, largeAmount).Answer.(*op.Error).Code)
+	require.Equal(t, "amount_msat", a.request(a.phone.Node, 999).Answer.(*op.Error).Field)
+	a.payRequested(a.request(a.phone.Node, fitsOnce))
+}
+
+func TestOnlyAWalletThatHasAskedForItIsWokenForARequest(t *testing.T) {
+	a := newArrival(t, waking, rig.Options{})
+	n, wire := a.newcomer()
+	a.setPolicy(n, paysTheFee)
+	n.Groups[1].Call(&op.SetReceiving{})
+	a.Run()
+	wire.Cut()
+	for _, asked := range []*rig.Node{n, a.phone.Node} {
+		require.Equal(t, op.NotFound, a.request(asked, firstAmount).Answer.(*op.Error).Code)
+	}
+	require.Zero(t, a.requestWakes())
+}
+
+func TestAFloodOfRequestsGivesThirtyWakesAnHour(t *testing.T) {
+	a := newArrival(t, waking, rig.Options{})
+	a.setPolicy(a.phone.Node, paysTheFee)
+	a.phone.Wire.Cut()
+	var calls []*grouptest.Call
+	for hour := 1; hour <= 2; hour++ {
+		for range 3600 / 2 {
+			calls = append(calls, a.request(a.phone.Node, 1000))
+			a.Advance(2 * time.Second)
+		}
+		require.Equal(t, hour*mailbox.WakesPerHour, a.requestWakes())
+	}
+	a.Advance(waking.HoldFor)
+	for _, call := range calls {
+		require.True(t, call.Answer.(*op.Error).Code.Retryable())
+	}
+}
+
+func TestRequestedInvoicesThatNobodyPaysAreBoundedAndLeaveNoTrace(t *testing.T) {
+	a := newArrival(t, waking, rig.Options{})
+	n, _ := a.newcomer()
+	a.setPolicy(n, paysTheFee)
+	for range 100 {
+		a.request(n, firstAmount)
+		a.Advance(2 * time.Second)
+		require.LessOrEqual(t, len(n.Groups[1].Keys(keyspace.Invoices)), 16)
+	}
+	a.Advance(time.Minute)
+	require.IsType(t, &op.RequestedInvoice{}, a.request(n, firstAmount).Answer, "a flood that has ended shuts nobody out")
+	a.Advance(11 * time.Minute)
+	for _, table := range []string{keyspace.Invoices, keyspace.InvoiceExpiries, keyspace.InvoiceRows} {
+		require.Empty(t, n.Groups[1].Keys(table))
+	}
+	require.Empty(t, rig.Events[op.Invoice](n))
+}
+
+func TestAWalletThatHasLostItsPolicyIsNotWokenAgain(t *testing.T) {
+	a := newArrival(t, waking, rig.Options{})
+	n, wire := a.newcomer()
+	a.setPolicy(n, paysTheFee)
+	n.RestoreSeed(1)
+	wire.Reconnect()
+	a.Advance(time.Second)
+	require.Equal(t, op.NotFound, a.request(n, firstAmount).Answer.(*op.Error).Code)
+	wire.Cut()
+	require.Equal(t, op.NotFound, a.request(n, firstAmount).Answer.(*op.Error).Code)
+	require.Zero(t, a.requestWakes())
+}

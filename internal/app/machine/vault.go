@@ -1,0 +1,182 @@
+package machine
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"log/slog"
+	"strings"
+	"sync"
+	"time"
+
+	"harborlane.example/spliced/internal/app/config"
+	"harborlane.example/spliced/internal/app/node"
+	"harborlane.example/spliced/internal/cluster/replica"
+	"harborlane.example/spliced/internal/contract/group"
+	"harborlane.example/spliced/internal/contract/op"
+	"harborlane.example/spliced/internal/keeper/link"
+	"harborlane.example/spliced/internal/keeper/shipping"
+	"harborlane.example/spliced/internal/keeper/shipping/client"
+)
+
+// tellFormerEvery is how often a running phone tries to tell a vault that it has left.
+const tellFormerEvery = time.Minute
+
+func (s Setup) dialer(t *config.Tenancy) (link.Dialer, error) {
+	address, err := link.ParseAddress(t.Vault)
+	return client.Dialer(address, s.Config.Consensus(), s.seed.Ring(s.Config.Consensus())), err
+}
+
+// holds reports whether the settings name the vault of a Tenancy. Its host may change, and its key may not.
+func holds(c *config.Config, t *config.Tenancy) bool {
+	if t == nil || !c.ShipsToVault() {
+		return false
+	}
+	named, _ := c.Vault.Named()
+	held, _ := link.ParseAddress(t.Vault)
+	return named.Key == held.Key
+}
+
+// enrol returns the vault of a phone that has one. It needs the directory's lock.
+func (s Setup) enrol() (*node.Vault, error) {
+	e, err := s.Dir.Enrolment()
+	switch {
+	case err != nil:
+		return nil, err
+	case e.Present != nil && !holds(s.Config, e.Present):
+		return nil, fmt.Errorf("this wallet keeps its state in the vault %s, which the settings no longer name; "+
+			"put that back, or change it with `spliced vault set` (SetVault in an app)", e.Present.Vault)
+	case !s.Config.ShipsToVault():
+		return nil, nil
+	case e.Present == nil:
+		e.Present = &config.Tenancy{Claim: shipping.NewClaim(rand.Reader)}
+		e.Present.Claim.Ancestors, e.Earlier = e.Earlier, nil
+		if holds(s.Config, e.Former) {
+			e.Former = nil
+		}
+	}
+	if e.Present.Vault != s.Config.Vault.Address {
+		e.Present.Vault = s.Config.Vault.Address
+		if err := s.Dir.SaveEnrolment(e); err != nil {
+			return nil, err
+		}
+	}
+	dialer, err := s.dialer(e.Present)
+	return &node.Vault{Dialer: dialer, Token: s.Config.Vault.Token, Claim: e.Present.Claim}, err
+}
+
+// SetVault has a stopped phone enrol with a vault at its next start, or do without one. It first leaves the vault that it has.
+// That needs the vault's word that no other device has the wallet, unless the user accepts the risk.
+func (s Setup) SetVault(ctx context.Context, vault config.Keeper, acceptRisk bool) error {
+	if strings.TrimSpace(vault.Address) == "" {
+		return op.BadField("vault", "is required; %q does without one", config.Declined)
+	}
+	text, c, err := s.Dir.WithVault(vault)
+	if err != nil {
+		return op.BadField("vault", "%v", err)
+	}
+	e, err := s.Dir.Enrolment()
+	if err != nil {
+		return err
+	}
+	if e.Present == nil || holds(c, e.Present) {
+		return s.Dir.ReplaceSettings(text)
+	}
+	settings := s.Dir.Replica(s.Config, s.seed)
+	settings.Unattended = s.InApp
+	host, err := replica.Open(settings)
+	if err != nil {
+		return err
+	}
+	defer host.Close()
+	if err := s.leave(ctx, host, e.Present); err != nil && !acceptRisk {
+		return op.Errorf(op.Conflict, "%v. If another device has used this wallet since, going on here can forfeit its channels; "+
+			"to leave the vault all the same, add accept_risk (--accept-risk)", err)
+	} else if err != nil {
+		e.Former = e.Present
+	}
+	if err := s.Dir.ReplaceSettings(text); err != nil {
+		return err
+	}
+	e.Present, e.Earlier = nil, e.Present.Claim.Line()
+	return s.Dir.SaveEnrolment(e)
+}
+
+// idle stands in for a state machine, so that a Shipper can judge the disk while the node does nothing.
+type idle struct{}
+
+func (idle) Step([]any) (never time.Time) { return never }
+func (idle) Stop()                        {}
+
+func (s Setup) leave(ctx context.Context, host *replica.Host, t *config.Tenancy) error {
+	if host.FirstRun() { // It has no state to judge, and its groups must find their stores empty.
+		return s.abandon(ctx, t)
+	}
+	dialer, err := s.dialer(t)
+	if err != nil {
+		return err
+	}
+	vault := client.New(dialer)
+	defer vault.Close()
+	birth, _ := s.Dir.RestoreHeight(s.Config)
+	shipper := shipping.New(shipping.Config{
+		Ring: s.seed.Ring(s.Config.Consensus()), Claim: t.Claim, Token: s.Config.Vault.Token,
+		Imprint: host.Disk().Imprint, Birth: int32(birth), Leave: true, Call: vault.Send,
+	})
+	for _, index := range []group.Index{group.Control, group.Shard(0)} {
+		host.Add(replica.GroupID{Index: index}, shipper.Wrap(func(group.Env) group.App { return idle{} }))
+	}
+	for {
+		status, changed := shipper.Watch()
+		if status.State == shipping.Left {
+			return nil
+		} else if status.State >= shipping.Detached {
+			return errors.New(status.Trouble)
+		}
+		select {
+		case <-changed:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+}
+
+// tellFormer keeps trying to tell a vault that the wallet has left it, since a restore from there would pass for exact.
+func (s Setup) tellFormer(log *slog.Logger) (end func()) {
+	ctx, cancel := context.WithCancel(context.Background())
+	var telling sync.WaitGroup
+	if e, err := s.Dir.Enrolment(); err == nil && e.Former != nil {
+		telling.Go(func() {
+			for s.abandon(ctx, e.Former) != nil {
+				select {
+				case <-ctx.Done():
+					return
+				case <-time.After(tellFormerEvery):
+				}
+			}
+			e.Former = nil
+			if err := s.Dir.SaveEnrolment(e); err != nil {
+				log.Warn("cannot note that the former vault has been told", "error", err)
+			}
+		})
+	}
+	return func() {
+		cancel()
+		telling.Wait()
+	}
+}
+
+func (s Setup) abandon(ctx context.Context, t *config.Tenancy) error {
+	dialer, err := s.dialer(t)
+	if err != nil {
+		return err
+	}
+	vault := client.New(dialer)
+	defer vault.Close()
+	stored := &shipping.Copy{Vault: vault, Ring: s.seed.Ring(s.Config.Consensus())}
+	if err := stored.Look(ctx, false); err != nil && !shipping.NoState(err) {
+		return err
+	}
+	return stored.Abandon(ctx, t.Claim.ID, time.Now(), rand.Reader)
+}

@@ -1,0 +1,71 @@
+package node
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"harborlane.example/spliced/internal/contract/op"
+	"harborlane.example/spliced/internal/money/treasury"
+)
+
+// checkAllowed refuses to pay on chain to a script that the settings do not list. An empty one stands for the node's own wallet.
+func (n *Node) checkAllowed(script []byte) error {
+	allowed := n.cfg.AllowedScripts
+	if len(allowed) == 0 || len(script) == 0 || slices.ContainsFunc(allowed, func(s []byte) bool { return bytes.Equal(s, script) }) {
+		return nil
+	}
+	return op.BadField("address", "is not in wallet.allowed_addresses")
+}
+
+const (
+	sweepEvery    = 5 * time.Second
+	sweepPatience = time.Minute
+	// A surplus in many coins costs more than the fee limit, and so is halved until it fits.
+	sweepHalvings = 16
+)
+
+// keepSweeping carries out the treasury's rule for a surplus, on the machine that leads the control group. It tries once in each block.
+func (n *Node) keepSweeping(ctx context.Context, rule treasury.Sweep) {
+	ticker := time.NewTicker(sweepEvery)
+	defer ticker.Stop()
+	for tried := int32(-1); ; {
+		select {
+		case <-ticker.C:
+		case <-ctx.Done():
+			return
+		}
+		if n.LeadsControl() {
+			tried = n.sweep(ctx, rule, tried)
+		}
+	}
+}
+
+// sweep returns the height of the last try.
+func (n *Node) sweep(ctx context.Context, rule treasury.Sweep, tried int32) int32 {
+	ctx, cancel := context.WithTimeout(ctx, sweepPatience)
+	defer cancel()
+	w, err := n.GetWallet(ctx, &op.GetWallet{})
+	if err != nil || w.Stale != "" || w.Height == tried || rule.Surplus(w.Spendable) == 0 {
+		return tried
+	}
+	var sent *op.Withdrawn
+	for part := range sweepHalvings {
+		// The key keeps two leaders from both sweeping the same part in one block.
+		sent, err = n.Withdraw(ctx, &op.Withdraw{
+			Key: fmt.Sprintf("treasury-sweep-%d-%d", w.Height, part), Script: rule.Script, Amount: rule.Surplus(w.Spendable) >> part, FeeLimit: n.cfg.Treasury.FeeLimit,
+		})
+		if refusal, ok := errors.AsType[*op.Error](err); !ok || refusal.Field != "fee_limit_sat" || rule.Surplus(w.Spendable)>>(part+1) < treasury.MinSweep {
+			break
+		}
+	}
+	if err != nil {
+		n.cfg.Log.Warn("the wallet's surplus is not swept in this block", "error", err)
+	} else {
+		n.cfg.Log.Info("swept the wallet's surplus", "amount_sat", sent.Amount, "txid", sent.TxID.String())
+	}
+	return w.Height
+}

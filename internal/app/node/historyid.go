@@ -1,0 +1,42 @@
+package node
+
+import (
+	"context"
+
+	"harborlane.example/spliced/internal/base/format"
+	"harborlane.example/spliced/internal/contract/group"
+	"harborlane.example/spliced/internal/contract/op"
+)
+
+// HistoryID returns the id of the node's history. That is empty on a cluster whose format has none.
+func (n *Node) HistoryID(ctx context.Context) (*op.HistoryID, error) {
+	if has, err := n.clusterHas(ctx, format.HistoryID, group.Control); !has {
+		return &op.HistoryID{}, err
+	}
+	h, err := call[op.HistoryID](ctx, n, group.Control, &op.GetHistoryID{})
+	return h, unheard(err)
+}
+
+// RequiresHistory reports whether the settings want one with every caller's key.
+func (n *Node) RequiresHistory() bool { return n.cfg.RequireHistory }
+
+type endedKey struct{}
+
+// InHistory returns the context for a call that names a history. If that has ended, the call begins no keyed request.
+func (n *Node) InHistory(ctx context.Context, named string) (context.Context, error) {
+	current, err := n.HistoryID(ctx)
+	if err != nil || current.Check(named) == nil {
+		return ctx, err
+	}
+	refusal := op.ErrHistoryEnded
+	if r, err := call[op.Recovery](ctx, n, group.Control, &op.GetRecovery{}); err == nil && r.Halted {
+		refusal = op.ErrHistoryEndedByHalt
+	}
+	return context.WithValue(ctx, endedKey{}, refusal), nil
+}
+
+// EndedHistory returns the refusal that InHistory has found for a call, or nil.
+func EndedHistory(ctx context.Context) *op.Error {
+	refusal, _ := ctx.Value(endedKey{}).(*op.Error)
+	return refusal
+}

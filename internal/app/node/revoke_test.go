@@ -1,0 +1,38 @@
+package node
+
+import (
+	"context"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"harborlane.example/spliced/internal/contract/op"
+)
+
+func TestARevocationStopsASpliceThatIsStillOnItsWay(t *testing.T) {
+	onStage(t, func(s *stage) {
+		ctx, admin, thief := s.t.Context(), s.machine(), s.machine()
+		token, err := admin.CreateToken(ctx, &op.CreateToken{Token: op.Token{Name: "stolen", Unlimited: true}})
+		require.NoError(t, err)
+		request := &op.RequestSplice{Key: op.OwnedKey("stolen", "k"), Channel: s.phone.Far.Alias, Amount: -20_000}
+		_, err = thief.BeginCall(ctx, &op.BeginCall{
+			Nonce: token.Nonce, Record: op.AuditRecord{ID: 1, At: token.Created, Token: "stolen", Charge: []byte{1}},
+			Outflow: &op.Outflow{Key: request.Key, Channel: request.Channel.String()},
+		})
+		require.NoError(t, err)
+		thief.meanwhile = func() { require.NoError(t, errOf(admin.RevokeToken(ctx, &op.RevokeToken{Name: "stolen"}))) }
+		require.Error(t, errOf(thief.RequestSplice(ctx, request)))
+		made, err := admin.ListSplices(ctx, &op.ListSplices{Channel: request.Channel})
+		require.NoError(t, err)
+		require.Empty(t, made)
+		require.NoError(t, errOf(admin.RequestSplice(ctx, &op.RequestSplice{Key: "k", Channel: request.Channel, Amount: request.Amount})))
+	})
+}
+
+func TestACallThatTookItsKeyForSharedBeginsNothingOnceTheUpgradeIsFinal(t *testing.T) {
+	onStage(t, func(s *stage) {
+		m, keysend := s.machine(), &Keysend{Key: "k", Payee: s.phone.ID, Amount: 1000}
+		require.True(t, hasCode(errOf(m.Keysend(context.WithValue(s.t.Context(), sharingKey{}, true), keysend)), op.NoAnswer))
+		require.True(t, hasCode(errOf(m.GetPaymentByKey(s.t.Context(), &op.FindKey{Key: "k"})), op.NotFound))
+	})
+}

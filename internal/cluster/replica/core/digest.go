@@ -1,0 +1,161 @@
+package core
+
+import (
+	"slices"
+)
+
+// Checksums do not show a row that was wrong when it was written, as after a fault of memory. So a leader now and then names
+// its next entry, each replica digests its rows as they are after that entry, and all tell each other. A replica that differs
+// from a majority neither leads nor is copied. It keeps its rows for the operator, because that majority may be one wrong replica and
+// its copies. A lost packet costs only that comparison. See journal/scrubbing.md.
+
+// Digest is the hash of all of a group's rows.
+type Digest [32]byte
+
+// digestAt asks for a digest if Sum is zero, and otherwise gives one.
+type digestAt struct {
+	At  position `cbor:"1,keyasint"`
+	Sum Digest   `cbor:"2,keyasint,omitzero"`
+}
+
+// comparison is a replica's latest.
+type comparison struct {
+	at position
+	// sums is by machine, and nil once the comparison is decided.
+	sums map[int]Digest
+	// digesting says that rows are pinned for this one or an earlier one.
+	digesting bool
+}
+
+// Compare has a group that leads here compare its replicas.
+func (c *Core) Compare(id GroupID) {
+	r := c.groups[id]
+	if r == nil || r.leadership == nil || !r.leadership.ready {
+		return
+	}
+	request := &digestAt{At: position{Term: r.term, Index: r.log.lastIndex() + 1}}
+	r.raft.shareDigest(request)
+	r.leadership.fenced, r.leadership.due = true, true // An idle group would have no next entry.
+	r.schedule()
+}
+
+// shareDigest tells every member, this one included.
+func (s *raftGroup) shareDigest(d *digestAt) {
+	for _, machine := range s.membership.Members() {
+		if machine != s.core.Self {
+			s.tell(machine, digestPacket, d)
+		}
+	}
+	_ = s.onDigest(s.core.Self, d) // It never fails.
+}
+
+func (s *raftGroup) onDigest(from int, d *digestAt) error {
+	c := &s.comparison
+	switch {
+	case d.Sum == Digest{} && d.At.Compare(c.at) > 0:
+		c.at, c.sums = d.At, map[int]Digest{}
+	case d.Sum != Digest{} && d.At == c.at && c.sums != nil:
+		c.sums[from] = d.Sum
+		s.judgeDigests()
+	}
+	return nil
+}
+
+// digestIfAsked follows the applying of each entry.
+func (s *raftGroup) digestIfAsked() {
+	c := &s.comparison
+	if s.applied != c.at.Index || s.log.at(s.applied) != c.at || s.state == outside || c.digesting || s.data.Damaged() || s.lacksHistory() || s.core.Digest == nil {
+		return
+	}
+	c.digesting = true
+	at, outside := c.at, s.core.Outside
+	s.core.Digest(s.data.Pin(), func(sum Digest, ok bool) {
+		outside.Resume(Routine(func(*Core) {
+			s.whenBack(func() {
+				if c.digesting = false; ok && s.member() {
+					s.shareDigest(&digestAt{at, sum})
+				}
+			})
+		}))
+	})
+}
+
+// judgeDigests decides as soon as a majority agrees with this replica or against it, or every member has spoken.
+func (s *raftGroup) judgeDigests() {
+	c, self := &s.comparison, s.core.Self
+	own, known := c.sums[self]
+	if !known {
+		return
+	}
+	hasMajority := func(machine int) bool {
+		sum, heard := c.sums[machine]
+		return heard && s.membership.Majority(func(other int) bool { return c.sums[other] == sum })
+	}
+	members := s.membership.Members()
+	switch i := slices.IndexFunc(members, hasMajority); {
+	case i >= 0 && c.sums[members[i]] == own:
+		s.core.Meter.Comparisons.Add(1)
+		s.setOutvoted(false)
+	case i >= 0:
+		s.core.Meter.Divergences.Add(1)
+		s.core.Log.Error("this replica's rows differ from those of a majority, so it will not lead", "group", s.id, "entry", c.at.Index)
+		s.setOutvoted(true)
+	case len(c.sums) >= len(members):
+		s.core.Meter.Divergences.Add(1)
+		s.core.Log.Error("no majority of this group's replicas has the same rows", "group", s.id, "entry", c.at.Index)
+	default:
+		return
+	}
+	c.sums = nil
+}
+
+func (s *raftGroup) setOutvoted(outvoted bool) {
+	if outvoted != s.data.Outvoted() {
+		s.core.background(s.data.SetOutvoted(outvoted), func() {})
+	}
+}
+
+// contested reports whether this replica is outvoted, and no other leads.
+func (s *raftGroup) contested() bool {
+	return s.data.Outvoted() && (s.leader == Nobody || s.leader == s.core.Self)
+}
+
+// tickVerdict keeps the reports fresh that overruleVerdict needs.
+func (s *raftGroup) tickVerdict() {
+	if !s.contested() {
+		return
+	}
+	for _, machine := range s.membership.Members() {
+		if machine != s.core.Self {
+			s.enquire(machine)
+		}
+	}
+}
+
+// othersEmptied reports whether another member's disk is known to be empty, and every other member is either so or Gone.
+func (s *raftGroup) othersEmptied() (emptied bool) {
+	for _, machine := range s.membership.Members() {
+		switch r := s.lastReport(machine, conditionTicks); {
+		case machine == s.core.Self || r == nil && s.core.reach[machine] == Gone:
+		case r == nil || !r.Blank:
+			return false
+		default:
+			emptied = true
+		}
+	}
+	return emptied
+}
+
+// overruleVerdict takes an override as the operator's word that an outvoted replica is right, if the others have been emptied for that.
+// Any other override is only about who is absent. It reports whether it has.
+func (s *raftGroup) overruleVerdict() bool {
+	if !s.contested() || !s.othersEmptied() {
+		return false
+	}
+	s.core.Log.Warn("the operator has vouched for a replica whose rows differed from those of a majority", "group", s.id)
+	s.setOutvoted(false)
+	if s.state == outside && s.polling == nil {
+		s.poll()
+	}
+	return true
+}

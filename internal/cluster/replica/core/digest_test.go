@@ -1,0 +1,114 @@
+package core_test
+
+import (
+	"crypto/sha256"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"harborlane.example/spliced/internal/cluster/replica/core"
+	"harborlane.example/spliced/internal/cluster/store"
+)
+
+func digestOf(rows *store.Pinned) core.Digest {
+	defer rows.Close()
+	hash := sha256.New()
+	for record := rows.Read(1 << 20); record != nil; record = rows.Read(1 << 20) {
+		hash.Write(record)
+	}
+	return core.Digest(hash.Sum(nil))
+}
+
+var oddKey = []byte("odd")
+
+// outvoted is a group whose machine 2 has a row that the others lack, and knows that it differs.
+func outvoted(t *testing.T) (*world, *machine) {
+	w := rotting(t, 1)
+	w.retain, w.expectedError = 4<<10, "this replica's rows differ from those of a majority, so it will not lead"
+	for _, m := range w.machines {
+		m.restartOn(m.copyDisk())
+	}
+	m := w.machines[2]
+	rows, mark := m.life.db.Group(0)
+	draft := store.NewDraft(rows)
+	draft.Put(oddKey, []byte{1})
+	require.NoError(t, rows.Apply(draft.Seal()))
+	require.NoError(t, rows.Freeze(mark).Save())
+	require.NoError(t, m.life.db.Sync())
+	require.True(t, w.run(10*time.Second, w.whole))
+	w.put(0)
+	w.machines[0].life.Resume(core.Do(func(c *core.Core) { c.Compare(w.groups[0].id) }))
+	require.True(t, w.run(5*time.Second, func() bool { return m.status().Damaged }))
+	w.run(time.Second, nil)
+	return w, m
+}
+
+func (m *machine) hasOddRow() bool {
+	rows, _ := m.life.db.Group(0)
+	return rows.Get(oddKey) != nil
+}
+
+func TestAVerdictOutlastsARestart(t *testing.T) {
+	w, m := outvoted(t)
+	m.restartOn(m.copyDisk())
+	w.run(5*time.Second, nil)
+	require.True(t, m.status().Damaged)
+	require.False(t, m.life.core.Override(w.groups[0].id), "another replica leads")
+	w.steer(core.MoveLead, 0, 2)
+	require.False(t, w.run(5*time.Second, func() bool { return m.status().Role == core.Leader }))
+}
+
+func TestAnOutvotedReplicaKeepsItsRows(t *testing.T) {
+	for name, event := range map[string]func(*world){
+		"when it falls behind the log": func(w *world) {
+			w.isolate(2)
+			w.load(3*time.Second, 1000)
+			w.run(4*time.Second, nil)
+			clear(w.cut)
+		},
+		"when it is moved away": func(w *world) { w.move(2, w.add().number) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			w, m := outvoted(t)
+			event(w)
+			w.run(30*time.Second, nil)
+			w.put(0)
+			require.True(t, m.hasOddRow())
+		})
+	}
+}
+
+func TestTheOperatorCanSideWithAnOutvotedReplica(t *testing.T) {
+	w, m := outvoted(t)
+	w.machines[0].restartEmpty()
+	w.machines[1].restartEmpty()
+	w.run(5*time.Second, nil)
+	for _, each := range w.machines {
+		each.life.Resume(core.Do(func(c *core.Core) { require.True(t, c.Override(w.groups[0].id)) }))
+		w.run(3*time.Second, nil)
+	}
+	require.True(t, w.run(time.Minute, w.whole))
+	w.put(0)
+	m.restartOn(m.copyDisk())
+	require.True(t, w.run(time.Minute, w.whole))
+	require.True(t, w.machines[0].hasOddRow())
+}
+
+func TestAnOverrideForAnAbsentMachineLeavesAVerdictStanding(t *testing.T) {
+	for name, restarted := range map[string][]int{"both restart": {1, 2}, "the outvoted one stays up": {1}} {
+		t.Run(name, func(t *testing.T) {
+			w, m := outvoted(t)
+			w.machines[0].kill()
+			for _, i := range restarted {
+				w.machines[i].restartOn(w.machines[i].copyDisk())
+			}
+			w.run(5*time.Second, nil)
+			for _, each := range w.machines[1:] {
+				each.life.Resume(core.Do(func(c *core.Core) { c.Override(w.groups[0].id) }))
+			}
+			require.True(t, w.run(time.Minute, func() bool { return w.machines[1].status().Role == core.Leader }))
+			require.True(t, m.status().Damaged)
+		})
+	}
+}

@@ -1,0 +1,61 @@
+package replica
+
+import (
+	"errors"
+
+	"harborlane.example/spliced/internal/cluster/replica/core"
+	"harborlane.example/spliced/internal/cluster/store"
+	"harborlane.example/spliced/internal/cluster/wal"
+	"harborlane.example/spliced/internal/contract/group"
+)
+
+// Stopped reads the replicas of a machine that is not running. It writes nothing, so it works on a full disk. It does
+// not judge whether they are current.
+type Stopped struct {
+	// Groups lists those that the directory has.
+	Groups []GroupID
+	dir    *store.Directory
+	db     *store.DB
+	core   *core.Core
+}
+
+// OpenStopped locks the directory, and replays its log in memory.
+func OpenStopped(cfg Config) (*Stopped, error) {
+	if err := cfg.complete(); err != nil {
+		return nil, err
+	}
+	dir, err := store.LockDirectory(cfg.FS, cfg.Dir)
+	if err != nil {
+		return nil, err
+	}
+	db, err := store.OpenReadOnly(cfg.FS, dir.State, cfg.CacheBytes)
+	if err != nil {
+		return nil, errors.Join(err, dir.Close())
+	}
+	s := &Stopped{dir: dir, db: db, core: core.New(core.Config{Self: cfg.Self, Machines: cfg.machines(), DB: db, Log: cfg.Log})}
+	err = wal.Read(cfg.FS, dir.Log, func(record []byte) error {
+		change, err := core.DecodeChange(record)
+		if err != nil {
+			return err
+		}
+		return s.core.Replay(change)
+	})
+	if err != nil {
+		return nil, errors.Join(err, s.Close())
+	}
+	s.Groups = s.core.LoadAll()
+	return s, nil
+}
+
+// ReadReplica is a Host's.
+func (s *Stopped) ReadReplica(id GroupID, read func(rows group.Reader, last uint64)) {
+	s.core.PinLog(id, func(rows *store.Pinned, last uint64) {
+		if rows != nil {
+			defer rows.Close()
+			read(rows, last)
+		}
+	})
+}
+
+// Close releases the directory.
+func (s *Stopped) Close() error { return errors.Join(s.db.Close(), s.dir.Close()) }

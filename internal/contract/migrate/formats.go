@@ -1,0 +1,10 @@
+package migrate
+
+// laterFormats lists the formats after 7, in order.
+var laterFormats = []laterFormat{format8, format9}
+
+// format8 only adds fields, tables and messages, so it converts nothing.
+var format8 = laterFormat{number: 8}
+
+// format9 has the features that package format lists. It only adds, too.
+var format9 = laterFormat{number: 9}

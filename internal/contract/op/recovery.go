@@ -1,0 +1,37 @@
+package op
+
+import (
+	"harborlane.example/spliced/internal/base/codec"
+	"harborlane.example/spliced/internal/base/ln"
+)
+
+// Recover has a group whose disk is stale go back to work, and ask the peers of its old channels to close them.
+// Any group answers with its Recovery, and one that is not halted does nothing else.
+type Recover struct{}
+
+// GetRecovery asks one group for its Recovery.
+type GetRecovery struct{}
+
+// Recovery says what is left of a restore from a stale backup.
+type Recovery struct {
+	// Halted says that the node waits for Recover.
+	Halted bool `cbor:"1,keyasint,omitzero"`
+	// Channels counts the stale ones whose closes have yet to be mined, and Balance is our share of them as the disk has it.
+	Channels int    `cbor:"2,keyasint,omitzero"`
+	Balance  ln.Sat `cbor:"3,keyasint,omitzero"`
+	// Forgetful says that the shard which answers was restored so lately that a missing record proves nothing.
+	Forgetful bool `cbor:"4,keyasint,omitzero"`
+}
+
+// ErrChannelForgotten answers a splice of a channel that a restored node lacks.
+var ErrChannelForgotten = Errorf(OutcomeUnknown,
+	"the node has no such open channel, but was restored from a stale backup, and may have carried out this request in the records that it has lost")
+
+// Add adds another group's, apart from Forgetful.
+func (r *Recovery) Add(o *Recovery) {
+	r.Halted = r.Halted || o.Halted
+	r.Channels += o.Channels
+	r.Balance += o.Balance
+}
+
+func init() { codec.Register(codec.Messages{290: &Recover{}, 291: &GetRecovery{}, 292: &Recovery{}}) }

@@ -1,0 +1,25 @@
+package shard
+
+import (
+	"harborlane.example/spliced/internal/base/ln"
+	"harborlane.example/spliced/internal/contract/op"
+	"harborlane.example/spliced/internal/protocol/channel"
+)
+
+// Introduce implements htlcswitch.Channels.
+func (l *links) Introduce(alias ln.ShortID, id uint64) {
+	if e := l.table.Get(alias); e != nil {
+		channel.Introduce(e.Channel, id)
+	}
+}
+
+// ChannelTo implements htlcswitch.Channels. An unknown alias, unlike none, has a restored shard ask whether it has lost the channel.
+func (l *links) ChannelTo(peer ln.NodeID) ln.ShortID {
+	alias := l.slots.OfKey(peer[:]).Alias(0)
+	for _, e := range l.choices(0, peer) {
+		if alias = e.Alias; e.Status() == op.ChannelOpen {
+			break
+		}
+	}
+	return alias
+}

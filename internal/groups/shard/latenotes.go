@@ -1,0 +1,58 @@
+package shard
+
+import (
+	"harborlane.example/spliced/internal/base/codec"
+	"harborlane.example/spliced/internal/base/format"
+	"harborlane.example/spliced/internal/base/ln"
+	"harborlane.example/spliced/internal/bolt/lnwire"
+	"harborlane.example/spliced/internal/contract/keyspace"
+	"harborlane.example/spliced/internal/protocol/channel"
+	"harborlane.example/spliced/internal/protocol/channel/splicing"
+)
+
+// A phone may show its debt note long after a restored hub has archived the note's channel.
+// So a hub keeps enough of each closed channel to check a note.
+
+// maxArchivedPushes bounds the channels in one peer's row. The oldest go first.
+const maxArchivedPushes = 32
+
+type archivedPushes struct {
+	Channels []*splicing.PushArchive `cbor:"1,keyasint"`
+}
+
+func init() { keyspace.Declare(keyspace.ArchivedPushes, new(archivedPushes)) }
+
+func (s *repayments) archivedPushesOf(peer ln.NodeID) (key []byte, row *archivedPushes) {
+	key = append([]byte(keyspace.ArchivedPushes), peer[:]...)
+	if data := s.env.Get(key); data != nil {
+		return key, codec.Stored[archivedPushes](data)
+	}
+	return key, new(archivedPushes)
+}
+
+// archivePushes takes a channel that has ended. A stand-in may be on another shard than its peer, whose row this is.
+func (s *repayments) archivePushes(e *entry) {
+	if !s.Coordinator || !s.owns(e.Peer) || !format.Has(format.ArchivedPushes) {
+		return
+	}
+	if archive := channel.ArchivePushes(e.Channel); archive != nil {
+		key, row := s.archivedPushesOf(e.Peer)
+		row.Channels = append(row.Channels[max(0, len(row.Channels)+1-maxArchivedPushes):], archive)
+		s.env.Put(key, codec.Marshal(row))
+	}
+}
+
+// takeLateNote enters the debt of a note whose channel is archived, and reports whether that was news.
+func (s *repayments) takeLateNote(peer ln.NodeID, hash ln.Hash, n *lnwire.DebtNote) bool {
+	key, row := s.archivedPushesOf(peer)
+	for _, archive := range row.Channels {
+		if push := archive.Redeem(s.shared.Ring, hash, n); push != nil {
+			s.env.Put(key, codec.Marshal(row))
+			d := s.pushDebt(peer, push)
+			d.Restored = true // Only a lost state can have sealed the note.
+			s.enter(d)
+			return true
+		}
+	}
+	return false
+}

@@ -1,0 +1,271 @@
+package shard
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"harborlane.example/spliced/internal/bolt/bolt3"
+	"harborlane.example/spliced/internal/chain"
+	"harborlane.example/spliced/internal/contract/group"
+	"harborlane.example/spliced/internal/crypto/curve"
+	"harborlane.example/spliced/internal/groups/shard/service"
+	"harborlane.example/spliced/internal/keeper/link"
+	"harborlane.example/spliced/internal/keeper/tower"
+	"harborlane.example/spliced/internal/protocol/channel"
+	"harborlane.example/spliced/internal/protocol/wallet"
+)
+
+// Tower is a phone's watchtower.
+type Tower struct {
+	tower.Caller
+	// Key is the tower's own. Each tower knows a channel by another key.
+	Key   curve.Point
+	Token string
+}
+
+const (
+	// towerLeisure is how long secrets wait that protect no gain of ours.
+	towerLeisure = time.Minute
+	// towerClaimsAfter is how long a payer has to sign for a settled payment, before its claims are worth signing.
+	towerClaimsAfter = 2 * time.Second
+	// towerPatience is how long an answer may take, before a run ends without it and the channel stops counting as guarded.
+	towerPatience = 3 * time.Second
+	// towerHeartbeat is how often an idle channel asks what the tower has seen.
+	towerHeartbeat = 10 * time.Minute
+	// towerRetryAfter is the least wait before a failed Update is repeated.
+	towerRetryAfter = time.Second
+	// towerAlarmAfter is how long a tower may fail or lag before that is an alarm. Retries double up to it.
+	towerAlarmAfter = 30 * time.Second
+	// towerLag is the blocks by which a tower may be behind us.
+	towerLag = 6
+)
+
+// towerClient is the service that keeps a phone's watchtower up to date. It stores nothing, and each run begins with an
+// Update for every channel. An Update waits for our own disk, but not for a vault, which could otherwise switch the tower off.
+type towerClient struct {
+	*host
+	wards  []*ward
+	payout []byte
+}
+
+// ward is one channel's standing with the tower.
+type ward struct {
+	*entry
+	// seen is the channel at the last Step, tried is what the last Update said, and told is what the tower has acknowledged.
+	seen, tried, told channel.TowerMark
+	registered        bool
+	// flying is the Update whose answer we await, or nil. leftOut counts the payments for whose claims it had no room.
+	flying  *tower.Update
+	leftOut int
+	// dueAt is when the next Update should leave. sentAt and answeredAt are the last one's.
+	dueAt, sentAt, answeredAt time.Time
+	// claimsAt is from when Updates have the claims of the settled payments, or zero if there are none.
+	claimsAt time.Time
+	// troubleSince is when the tower began to fail or lag, and retry is the present wait.
+	troubleSince time.Time
+	retry        time.Duration
+	// alarm is that trouble, once it has lasted.
+	alarm string
+}
+
+// towerAnswer is the event for the end of an Update.
+type towerAnswer struct {
+	ward   *ward
+	to     *tower.Update
+	report *tower.Report
+	err    error
+}
+
+func (s *towerClient) start(r *service.Registry) {
+	if s.Tower == nil {
+		return
+	}
+	s.payout = bolt3.KeyOutput(curve.Public(s.Ring.Wallet(wallet.TowerPayout.Change, wallet.TowerPayout.Index)))
+	service.OnEvent(r, s.answered)
+	r.OnStep(service.Finish, s.review)
+	r.OnBlock(s.block)
+}
+
+// note follows each saving of a channel.
+func (s *towerClient) note(e *entry) {
+	c := channel.Warded{Channel: e.Channel}
+	if s.Tower == nil || !c.NeedsTower() || e.ward == nil && !c.Funded() {
+		return
+	}
+	now := s.shared.Now
+	if e.ward == nil {
+		e.ward = &ward{entry: e, dueAt: now, seen: c.Mark(), claimsAt: now}
+		s.wards = append(s.wards, e.ward)
+	}
+	w, mark := e.ward, c.Mark()
+	was := w.seen
+	switch {
+	case mark == was:
+	case mark.Balance > was.Balance, mark.Shortfall > 0 && was.Shortfall == 0, mark.OnChain != was.OnChain:
+		w.hasten(now)
+	default:
+		w.hasten(now.Add(towerLeisure))
+	}
+	switch {
+	case mark.Claims.Oldest == 0:
+		w.claimsAt = time.Time{}
+	case mark.OnChain, w.tried.Claims.Oldest != 0: // The tower drops a claim once its commitment is revoked, so the next one's must not wait.
+		w.claimsAt = now
+	case mark.Claims.Oldest != was.Claims.Oldest:
+		w.claimsAt = now.Add(towerClaimsAfter)
+	}
+	w.seen = mark
+}
+
+// nextAt is when the next Update leaves.
+func (w *ward) nextAt() time.Time {
+	at := w.dueAt
+	if w.seen.Claims != w.tried.Claims {
+		at = group.Sooner(at, w.claimsAt)
+	}
+	return group.Later(at, w.sentAt.Add(tower.UpdateEvery))
+}
+
+func (w *ward) hasten(to time.Time) { w.dueAt = group.Sooner(w.dueAt, to) }
+
+// block has a light phone that may be blind ask at once, since the tower may have seen what its servers cannot show.
+func (s *towerClient) block(*chain.Block) (changed bool) {
+	for _, w := range s.wards {
+		if s.light() && (s.shared.ChainUnsynced || w.seen.OnChain) || w.seen.Shortfall > 0 {
+			w.hasten(s.shared.Now)
+		}
+	}
+	return false
+}
+
+func (s *towerClient) review() (due time.Time) {
+	s.wards = slices.DeleteFunc(s.wards, func(w *ward) bool {
+		over := w.gone || !channel.Warded{Channel: w.Channel}.NeedsTower()
+		if over {
+			w.ward = nil
+		}
+		return over
+	})
+	now := s.shared.Now
+	for _, w := range s.wards {
+		if at := w.nextAt(); w.flying == nil && (!at.After(now) || group.Outslept(at, now) || w.sentAt.After(now)) {
+			s.send(w)
+		}
+		switch late := w.sentAt.Add(towerPatience); {
+		case w.flying == nil:
+			due = group.Sooner(due, w.nextAt())
+		case w.told == w.seen:
+		case late.After(now):
+			due = group.Sooner(due, late)
+		case s.setStanding(w, false):
+			due = now // The channel's view is saved in the next Step.
+		}
+	}
+	return due
+}
+
+func (s *towerClient) send(w *ward) {
+	c, now := channel.Warded{Channel: w.Channel}, s.shared.Now
+	u, says := c.TowerUpdate(), w.seen
+	u.Shortfall, w.leftOut = says.Shortfall, 0
+	if w.claimsAt.IsZero() || w.claimsAt.After(now) {
+		says.Claims = channel.ClaimsMark{}
+	} else {
+		u.Claims, w.leftOut = c.TowerClaims(s.payout)
+	}
+	if !w.registered {
+		u.Register = &tower.Registration{Token: s.Tower.Token, Terms: c.TowerTerms(s.payout)}
+	}
+	w.flying, w.tried, w.sentAt, w.dueAt = u, says, now, now.Add(towerHeartbeat)
+	caller, env, as := s.Tower.Caller, s.env, s.Ring.Secret("tower/caller", s.Tower.Key[:], w.Salt[:])
+	env.Emit(group.Free{}, func() {
+		caller.Update(as, u, func(report *tower.Report, err error) { env.Post(&towerAnswer{w, u, report, err}) })
+	})
+}
+
+func (s *towerClient) answered(a *towerAnswer) {
+	w, now := a.ward, s.shared.Now
+	if w.gone || w.ward != w || w.flying != a.to {
+		return
+	}
+	w.flying, w.answeredAt = nil, now
+	if errors.Is(a.err, link.NotEnrolled) && w.registered { // It has lost its disk.
+		w.registered = false
+		w.hasten(now)
+		return
+	}
+	if a.err == nil {
+		w.told, w.registered = w.tried, true
+		if (channel.Warded{Channel: w.Channel}).TakeReport(a.report) {
+			s.table.Touch(w.entry)
+		}
+	}
+	trouble, lasting := s.troubleIn(a)
+	if trouble == "" {
+		w.troubleSince, w.retry = time.Time{}, 0
+	} else {
+		w.troubleSince, w.retry = group.Sooner(w.troubleSince, w.sentAt), min(max(towerRetryAfter, 2*w.retry), towerAlarmAfter)
+		w.hasten(now.Add(w.retry))
+	}
+	if w.alarm = ""; lasting || now.Sub(w.troubleSince) >= towerAlarmAfter {
+		w.alarm = trouble
+	}
+	s.setStanding(w, trouble == "")
+}
+
+// troubleIn says why an answer leaves the channel unguarded, and whether waiting for the tower is no cure.
+func (s *towerClient) troubleIn(a *towerAnswer) (trouble string, lasting bool) {
+	switch {
+	case a.err != nil:
+		return fmt.Sprint("the watchtower does not have this channel's latest state: ", a.err), errors.Is(a.err, link.BadToken) || errors.Is(a.err, link.WrongService)
+	case a.ward.leftOut > 0:
+		return fmt.Sprintf("the watchtower has no room for the claims of %d payments that the peer has yet to sign for; keep the wallet running", a.ward.leftOut), true
+	case a.report.Newer != nil && len(a.to.Claims) > 0:
+		return "the watchtower takes no claims from a state that is behind its own", false
+	case a.report.Height+towerLag < s.shared.Tip:
+		return "the watchtower is behind the chain", false
+	}
+	return "", false
+}
+
+func (s *towerClient) setStanding(w *ward, confirmed bool) (changed bool) {
+	if !(channel.Warded{Channel: w.Channel}).SetStanding(confirmed, w.alarm) {
+		return false
+	}
+	if w.alarm != "" {
+		s.Log.Warn("the channel is not guarded", "channel", w.Alias.String(), "reason", w.alarm)
+	}
+	s.table.Touch(w.entry)
+	return true
+}
+
+// awaited reports whether an Update is due or in flight. After a sleep, its answer may have a commitment to punish.
+func (w *ward) awaited(now time.Time) bool {
+	return w.flying != nil || !w.dueAt.After(now) || group.Outslept(w.dueAt, now)
+}
+
+// duty comes before the end of a run. It has all that the tower lacks sent now, and reports whether an answer is worth
+// waiting for. News gets one try whatever came before, since the tower or the network may be well again.
+func (s *towerClient) duty() (open bool) {
+	now := s.shared.Now
+	for _, w := range s.wards {
+		overdue := now.Sub(w.sentAt).Abs() >= towerPatience
+		switch {
+		case w.registered && w.told == w.seen && !w.awaited(now):
+		case w.tried != w.seen, w.flying == nil && (w.troubleSince.IsZero() || now.Sub(w.answeredAt).Abs() >= towerRetryAfter):
+			if overdue {
+				w.flying = nil
+			}
+			if !w.claimsAt.IsZero() {
+				w.claimsAt = now
+			}
+			w.hasten(now)
+			open = true
+		case w.flying != nil && !overdue:
+			open = true
+		}
+	}
+	return open
+}

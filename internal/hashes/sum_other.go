@@ -1,5 +1,0 @@
-//go:build !amd64
-
-package hashes
-
-func sum(out *[32]byte, data []byte, twice bool) { librarySum(out, data, twice) }

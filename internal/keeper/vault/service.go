@@ -1,0 +1,173 @@
+package vault
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"math"
+	"time"
+
+	"harborlane.example/spliced/internal/crypto/curve"
+	"harborlane.example/spliced/internal/keeper/link"
+	"harborlane.example/spliced/internal/keeper/token"
+)
+
+// Service has the vault's rules. All its state is in the Store, so any number can share one. It has no sockets or
+// goroutines, and the simulator calls it directly.
+type Service struct {
+	Store  Store
+	Tokens token.Issuer
+	Quota  Quota
+	Now    func() time.Time
+	// OnAskToSeal, if set, is called when a new device finds a wallet's head open.
+	OnAskToSeal func(ctx context.Context, wallet curve.Point, a Account)
+}
+
+// account is an Account as one call has read it.
+type account struct {
+	Account
+	id curve.Point
+	// rollback is the store's last.
+	rollback Rollback
+}
+
+// Call implements link.Service.
+func (s *Service) Call(ctx context.Context, caller curve.Point, request any) (any, error) {
+	a, err := s.load(ctx, caller)
+	if r, ok := request.(*Enrol); ok && errors.Is(err, link.NotEnrolled) {
+		a, err = s.enrol(ctx, caller, r)
+	}
+	if err != nil {
+		return nil, err
+	}
+	switch r := request.(type) {
+	case *Enrol, *GetHead:
+		return s.head(a), nil
+	case *Write:
+		return s.write(ctx, a, r)
+	case *Read:
+		entries, err := s.Store.Entries(ctx, caller, r.From, cmp.Or(r.Count, math.MaxUint32), MaxBody)
+		return &Entries{entries}, err
+	case *AskToSeal:
+		head := s.head(a)
+		if (head.Open || head.RolledBack) && s.OnAskToSeal != nil {
+			s.OnAskToSeal(ctx, caller, a.Account)
+		}
+		return head, nil
+	case *GetMark:
+		data, err := s.Store.Mark(ctx, caller, r.Machine)
+		return &Mark{data}, err
+	case *PutMark:
+		if r.Machine >= MaxMachines || len(r.Data) > MaxMark {
+			return nil, link.Invalid.Errorf("a mark has at most %d bytes, and a machine's number is below %d", MaxMark, MaxMachines)
+		}
+		return &Mark{}, s.Store.PutMark(ctx, caller, r.Machine, r.Data)
+	}
+	return nil, link.Invalid.Errorf("that message is no call")
+}
+
+// Enrolled implements link.Service.
+func (s *Service) Enrolled(ctx context.Context, caller curve.Point) (bool, error) {
+	_, err := s.load(ctx, caller)
+	if errors.Is(err, link.NotEnrolled) {
+		return false, nil
+	}
+	return err == nil, err
+}
+
+func (s *Service) load(ctx context.Context, id curve.Point) (*account, error) {
+	stored, rollback, err := s.Store.Account(ctx, id)
+	if errors.Is(err, ErrNoAccount) {
+		return nil, link.NotEnrolled.Errorf("the vault has nothing for this seed")
+	}
+	return &account{stored, id, rollback}, err
+}
+
+func (s *Service) enrol(ctx context.Context, id curve.Point, r *Enrol) (*account, error) {
+	terms, err := s.Tokens.Check(r.Token, s.Now())
+	if err != nil {
+		return nil, err
+	}
+	if err := s.Store.Enrol(ctx, id, terms, Account{Token: terms.Name, Head: Head{First: 1}}); err != nil {
+		return nil, err
+	}
+	return s.load(ctx, id)
+}
+
+func (s *Service) head(a *account) *Head {
+	head := a.Head
+	head.RolledBack, head.Quota = head.Number > 0 && a.Rollback != a.rollback, s.Quota.Bytes
+	return &head
+}
+
+func (s *Service) write(ctx context.Context, a *account, w *Write) (*Head, error) {
+	if len(w.Header) > MaxHeader || len(w.Body) > MaxBody {
+		return nil, link.Invalid.Errorf("an entry has a header of at most %d bytes, and a body of at most %d", MaxHeader, MaxBody)
+	}
+	at := w.Position()
+	if w.KeepFrom > at.Number {
+		return nil, link.Invalid.Errorf("a write cannot delete its own entry")
+	}
+	for {
+		change := Change{Was: a.Head.Position, Account: a.Account}
+		switch a.Head.Position {
+		case w.After:
+			if head := s.head(a); head.RolledBack && w.Unaware {
+				return head, nil
+			}
+			if err := s.extend(ctx, a, w, at, &change); err != nil {
+				return nil, err
+			}
+		case at: // A commit can be visible before it is durable, so a repeat is acknowledged only after writing again.
+		default:
+			return s.head(a), nil
+		}
+		if err := s.pace(&change.Account); err != nil {
+			return nil, err
+		}
+		err := s.Store.Commit(ctx, a.id, change)
+		if err == nil {
+			a.Account = change.Account
+			return s.head(a), nil
+		}
+		if !errors.Is(err, ErrMoved) {
+			return nil, err
+		}
+		if a, err = s.load(ctx, a.id); err != nil {
+			return nil, err
+		}
+	}
+}
+
+// extend fills in the change that makes an entry the head.
+func (s *Service) extend(ctx context.Context, a *account, w *Write, at Position, c *Change) error {
+	head := Head{
+		Position: at, After: w.After, Header: w.Header, Open: w.Open,
+		First: max(a.Head.First, w.KeepFrom), Bytes: a.Head.Bytes + w.Size(),
+	}
+	if head.First > a.Head.First {
+		freed, err := s.Store.Size(ctx, a.id, a.Head.First, head.First)
+		if err != nil {
+			return err
+		}
+		head.Bytes -= freed
+	}
+	if head.Bytes > s.Quota.Bytes && head.Bytes > a.Head.Bytes {
+		return link.OverQuota.Errorf("the wallet has %d bytes in the vault, and may have %d", a.Head.Bytes, s.Quota.Bytes)
+	}
+	c.Account.Head, c.Account.Rollback, c.Entry, c.DeleteFrom = head, a.rollback, &w.Entry, a.Head.First
+	return nil
+}
+
+func (s *Service) pace(a *Account) error {
+	now := s.Now()
+	ahead := max(0, time.Duration(a.PaidUntil-now.UnixNano()))
+	if ahead > 2*s.Quota.Burst { // A clock was wrong, which must not lock the wallet out.
+		ahead = 0
+	}
+	if ahead > s.Quota.Burst {
+		return link.Busy.Errorf("the wallet writes more than once in %v", s.Quota.WriteEvery)
+	}
+	a.PaidUntil = now.Add(ahead + s.Quota.WriteEvery).UnixNano()
+	return nil
+}

@@ -1,0 +1,302 @@
+// Package messenger forwards BOLT 4's onion messages, and makes requests by them.
+//
+// A message enters no log and no shard. It is taken off its link, charged to its sender (limits.go), and peeled in a batch
+// on the Messenger's one goroutine. It then goes to the machine that has the next peer's link (siblings.go). Whatever cannot
+// go on at once is dropped, as the protocol expects, and a request tries again by another route (request.go).
+package messenger
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"log/slog"
+	"runtime/debug"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"harborlane.example/spliced/internal/base/ln"
+	"harborlane.example/spliced/internal/bolt/lnwire"
+	"harborlane.example/spliced/internal/bolt/onion"
+	"harborlane.example/spliced/internal/crypto/curve"
+	"harborlane.example/spliced/internal/network/peer"
+)
+
+// maxBatch is how many messages are peeled together.
+const maxBatch = 64
+
+// Config describes one machine's Messenger.
+type Config struct {
+	Key curve.Scalar
+	// Forwards says that the node passes on others' messages. It then finds routes itself, and for its peers. Otherwise it asks its hub.
+	Forwards     bool
+	RoutingPeers []ln.NodeID
+	Links        Links
+	// Graph is nil on a node that has none.
+	Graph Graph
+	// PeerOf asks a shard for the other end of one of our channels.
+	PeerOf func(ctx context.Context, alias ln.ShortID) (_ ln.NodeID, known bool)
+	// Post, if set, has a shard keep a message for a wallet that has that standing order, and wake it.
+	Post func(ctx context.Context, wallet ln.NodeID, order ln.ShortID, m *lnwire.OnionMessage) (taken bool)
+	// Answer, if set, is given each invoice request that has a reply path.
+	Answer func(ctx context.Context, request, pathID []byte) (_ onion.Content, answered bool)
+	// Cluster is nil on a node that has one machine.
+	Cluster *Cluster
+	// RetryAfter is how long a request waits for an answer before it tries another route (10 s).
+	RetryAfter time.Duration
+	// Panicked, if set, is told of each panic over a message, which then costs only that message.
+	Panicked func()
+	Log      *slog.Logger
+}
+
+// Links is this machine's connections. A *peer.Manager implements it.
+type Links interface {
+	// SendOnionMessage reports whether the peer has a link here that has taken the message.
+	SendOnionMessage(to ln.NodeID, m lnwire.Message) bool
+	// InitOf returns nil if the peer has no link here.
+	InitOf(ln.NodeID) *lnwire.Init
+	// Hubs lists the linked peers that are hubs.
+	Hubs() []ln.NodeID
+}
+
+// Graph is the public network. A *graph.Router implements it.
+type Graph interface {
+	Ends(ln.ShortID) (ends [2]ln.NodeID, known bool)
+	MessageRoutes(to ln.NodeID) [][]ln.NodeID
+}
+
+// Counts adds up what has become of the messages that peers have sent this machine.
+type Counts struct {
+	// Forwarded have been given to a link or to another machine, and Received have ended here.
+	Forwarded, Received uint64
+	// Limited were beyond a rate or a queue, Invalid could not be read, and Undeliverable had nowhere to go.
+	Limited, Invalid, Undeliverable uint64
+}
+
+// Messenger implements peer.Messenger. Its methods are safe for concurrent use.
+type Messenger struct {
+	cfg     Config
+	self    ln.NodeID
+	classes [classCount]*class
+	// lookups has the messages that name their next peer by a private channel.
+	lookups chan *onion.PeeledMessage
+	// waiting has those for Post and Answer.
+	waiting chan *onion.PeeledMessage
+
+	forwarded, received, limited, invalid, undeliverable atomic.Uint64
+
+	ctx     context.Context
+	stop    context.CancelFunc
+	running sync.WaitGroup
+
+	mu       sync.Mutex
+	outboxes map[int]chan []byte
+	replies  map[nonce]*attempt
+	asked    map[question]chan [][]ln.NodeID
+	kept     map[ln.Waypoint]keptRoutes
+}
+
+// inbound is a message as it came. from is our own id for one that another machine has passed on.
+type inbound struct {
+	from ln.NodeID
+	data []byte
+}
+
+// Start begins to take messages.
+func Start(cfg Config) *Messenger {
+	cfg.RetryAfter = cmp.Or(cfg.RetryAfter, 10*time.Second)
+	cfg.Log = cmp.Or(cfg.Log, slog.New(slog.DiscardHandler))
+	m := &Messenger{
+		cfg: cfg, self: curve.Public(cfg.Key), classes: newClasses(), lookups: make(chan *onion.PeeledMessage, maxLookups),
+		waiting: make(chan *onion.PeeledMessage, maxWaiting), kept: map[ln.Waypoint]keptRoutes{},
+		outboxes: map[int]chan []byte{}, replies: map[nonce]*attempt{}, asked: map[question]chan [][]ln.NodeID{},
+	}
+	m.ctx, m.stop = context.WithCancel(context.Background())
+	m.running.Go(m.run)
+	for range servers {
+		m.running.Go(m.runServer)
+	}
+	if cfg.Forwards {
+		m.running.Go(m.lookUpAliases)
+	}
+	if cfg.Cluster != nil {
+		cfg.Cluster.Side.Handle(m.serveSibling)
+	}
+	return m
+}
+
+// Close drops the messages that wait.
+func (m *Messenger) Close() {
+	m.mu.Lock() // No outbox starts a goroutine after this.
+	m.stop()
+	m.mu.Unlock()
+	m.running.Wait()
+}
+
+// Counts returns the totals since Start.
+func (m *Messenger) Counts() Counts {
+	return Counts{m.forwarded.Load(), m.received.Load(), m.limited.Load(), m.invalid.Load(), m.undeliverable.Load()}
+}
+
+// Take implements peer.Messenger.
+func (m *Messenger) Take(from *peer.MessageSender, data []byte) (withinRate bool) {
+	c := m.classOf(from)
+	withinRate, admitted := c.admit(from, costOf(data), time.Now())
+	if !admitted || !c.push(inbound{from.Peer, bytes.Clone(data)}) {
+		m.limited.Add(1)
+	}
+	// A routing peer passes on anybody's flood, which must not hold up its payments.
+	return withinRate || c == m.classes[routingPeers]
+}
+
+func (m *Messenger) run() {
+	b := curve.NewBatch()
+	for batch := m.nextBatch(nil); len(batch) > 0; batch = m.nextBatch(batch[:0]) {
+		b.Each(len(batch), func(i int) { m.handle(b, batch[i]) })
+		clear(batch)
+	}
+}
+
+// nextBatch takes from the classes' queues at random, so that none can shut out another. It returns nothing after Close.
+func (m *Messenger) nextBatch(batch []inbound) []inbound {
+	c := &m.classes
+	for len(batch) == 0 || len(batch) < maxBatch && slices.ContainsFunc(c[:], func(c *class) bool { return len(c.queue) > 0 }) {
+		select {
+		case in := <-c[routingPeers].queue:
+			batch = append(batch, c[routingPeers].taken(in))
+		case in := <-c[customers].queue:
+			batch = append(batch, c[customers].taken(in))
+		case in := <-c[strangers].queue:
+			batch = append(batch, c[strangers].taken(in))
+		case in := <-c[siblings].queue:
+			batch = append(batch, c[siblings].taken(in))
+		case <-m.ctx.Done():
+			return nil
+		}
+	}
+	return batch
+}
+
+func (m *Messenger) handle(b *curve.Batch, in inbound) {
+	defer m.containPanic(in.from)
+	switch decoded, _ := lnwire.Decode(in.data); message := decoded.(type) {
+	case *lnwire.OnionMessage:
+		m.peel(b, message, in.from != m.self)
+	case *lnwire.AskMessageRoutes:
+		if m.cfg.Forwards {
+			m.cfg.Links.SendOnionMessage(in.from, &lnwire.MessageRoutes{ID: message.ID, Routes: m.routesTo(message.To)})
+		}
+	case *lnwire.MessageRoutes:
+		m.takeRoutes(question{in.from, message.ID}, message.Routes)
+	default:
+		m.invalid.Add(1)
+	}
+}
+
+func (m *Messenger) containPanic(from ln.NodeID) {
+	if m.cfg.Panicked == nil {
+		return
+	}
+	if cause := recover(); cause != nil {
+		m.cfg.Log.Error("an onion message caused a panic", "peer", from, "panic", cause, "stack", string(debug.Stack()))
+		m.cfg.Panicked()
+	}
+}
+
+// peel is told whether the message has come straight from a peer. Any other may only end here.
+func (m *Messenger) peel(b *curve.Batch, message *lnwire.OnionMessage, fromPeer bool) {
+	peeled, err := onion.PeelMessage(b, m.cfg.Key, message)
+	switch {
+	case err != nil:
+		m.invalid.Add(1)
+	case peeled.Next == nil:
+		m.receive(message, peeled, fromPeer)
+	case !m.cfg.Forwards || !fromPeer:
+		m.undeliverable.Add(1)
+	case m.cfg.Post != nil && forWallet(peeled.Data):
+		m.serve(peeled)
+	case peeled.Data.Next != nil:
+		m.forward(*peeled.Data.Next, peeled.Next)
+	default:
+		m.forwardOver(peeled)
+	}
+}
+
+// forward drops a message for a peer that is not connected.
+func (m *Messenger) forward(to ln.NodeID, message *lnwire.OnionMessage) {
+	if to != m.self && m.send(to, message) {
+		m.forwarded.Add(1)
+	} else {
+		m.undeliverable.Add(1)
+	}
+}
+
+// send reports false if the message has certainly gone nowhere.
+func (m *Messenger) send(to ln.NodeID, message *lnwire.OnionMessage) bool {
+	if m.cfg.Links.SendOnionMessage(to, message) {
+		return true
+	}
+	if m.cfg.Cluster == nil {
+		return false
+	}
+	machine, known := m.cfg.Cluster.MachineOf(to)
+	return known && m.sendToMachine(machine, to, message)
+}
+
+// forwardOver takes a message whose next peer is named by a channel. Only a shard knows the peer of a private one.
+func (m *Messenger) forwardOver(peeled *onion.PeeledMessage) {
+	if to := m.publicPeer(*peeled.Data.Channel); to != (ln.NodeID{}) {
+		m.forward(to, peeled.Next)
+	} else if !offer(m.lookups, peeled) {
+		m.limited.Add(1)
+	}
+}
+
+// publicPeer is zero unless the channel is a public one of ours.
+func (m *Messenger) publicPeer(channel ln.ShortID) ln.NodeID {
+	if m.cfg.Graph != nil {
+		ends, _ := m.cfg.Graph.Ends(channel)
+		if i := slices.Index(ends[:], m.self); i >= 0 {
+			return ends[1-i]
+		}
+	}
+	return ln.NodeID{}
+}
+
+func (m *Messenger) lookUpAliases() {
+	for {
+		select {
+		case peeled := <-m.lookups:
+			ctx, cancel := context.WithTimeout(m.ctx, lookupTimeout)
+			if to, known := m.cfg.PeerOf(ctx, *peeled.Data.Channel); known {
+				m.forward(to, peeled.Next)
+			} else {
+				m.undeliverable.Add(1)
+			}
+			cancel()
+			sleep(m.ctx, time.Second/lookupRate)
+		case <-m.ctx.Done():
+			return
+		}
+	}
+}
+
+// offer sends a value if the channel has room.
+func offer[T any](c chan<- T, value T) bool {
+	select {
+	case c <- value:
+		return true
+	default:
+		return false
+	}
+}
+
+// sleep reports whether ctx is still live.
+func sleep(ctx context.Context, d time.Duration) bool {
+	select {
+	case <-time.After(d):
+	case <-ctx.Done():
+	}
+	return ctx.Err() == nil
+}

@@ -1,0 +1,226 @@
+package breach
+
+import (
+	"maps"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/btcsuite/btcd/wire/v2"
+
+	"harborlane.example/spliced/internal/base/ln"
+	"harborlane.example/spliced/internal/bolt/bolt3"
+	"harborlane.example/spliced/internal/chain"
+	"harborlane.example/spliced/internal/contract/group"
+	"harborlane.example/spliced/internal/groupkit/blockcursor"
+	"harborlane.example/spliced/internal/protocol/channel"
+	"harborlane.example/spliced/internal/protocol/onchain"
+)
+
+// restAfterPass is the least time from the end of a pass to the next. A shard whose leaders keep failing changes its
+// rows every few seconds, and each pass decodes all its channels.
+const restAfterPass = time.Minute
+
+// watch follows the chain for one shard. It works in passes. Each indexes the channels, and reads the blocks from the
+// shard's stored cursor on. If the rows change, as when the replica catches up, a new pass looks at the same blocks with the new secrets.
+type watch struct {
+	*Config
+	shard group.Index
+	env   channel.Env
+	pass  *pass // nil until the replica has a cursor
+	// closes has the channels that are on chain, by the rows or by a block of this watch.
+	closes map[ln.ShortID]*closing
+	// unreadable has the channels that have caused a panic in this pass.
+	unreadable map[ln.ShortID]bool
+	// recorded is the height of the cursor in the rows up to the entry seen.
+	recorded int32
+	seen     uint64
+}
+
+type pass struct {
+	// last is the log entry up to which the rows were indexed, and from their cursor.
+	last     uint64
+	from     chain.Cursor
+	channels map[wire.OutPoint]ln.ShortID
+
+	at   blockcursor.Place
+	next atomic.Pointer[chain.Block]
+	// reachedTip is zero until it has.
+	reachedTip time.Time
+}
+
+type closing struct {
+	*onchain.Monitor
+	// due says that it may have a penalty to publish, and reported that it has had one.
+	due, reported bool
+}
+
+// readOnly is the Store of a watch. A write would find no method, and panic.
+type readOnly struct {
+	group.Reader
+	writer
+}
+
+type writer interface {
+	Put(key, value []byte)
+	Create(key, value []byte)
+	Delete(key []byte)
+}
+
+func newWatch(cfg *Config, shard group.Index) *watch {
+	w := &watch{Config: cfg, shard: shard, closes: map[ln.ShortID]*closing{}}
+	w.env.Ring, w.env.Curve = cfg.Ring, cfg.Curve
+	return w
+}
+
+// guards reports whether the shard has any channel here.
+func (w *watch) guards() bool { return w.pass != nil && len(w.pass.channels)+len(w.unreadable) > 0 }
+
+func (w *watch) caughtUp() bool {
+	due := slices.ContainsFunc(slices.Collect(maps.Values(w.closes)), func(c *closing) bool { return c.due })
+	return !w.guards() || !w.pass.reachedTip.IsZero() && !due
+}
+
+// step returns the height of the shard's stored cursor, or the tip if this machine has none.
+func (w *watch) step(now time.Time) (recorded int32) {
+	recorded = w.Chain.Tip().Height
+	w.Replicas.Read(w.shard, func(rows group.Reader, last uint64) {
+		if w.pass == nil || last != w.seen {
+			place := storedPlace(rows, w.Chain)
+			if place == nil {
+				return
+			}
+			w.recorded, w.seen = place.Height, last
+		}
+		recorded = w.recorded
+		w.env.Store = readOnly{Reader: rows}
+		defer func() { w.env.Store = nil }()
+		if w.needsPass(last, now) {
+			w.beginPass(last)
+		}
+		w.readBlock()
+		w.punish(now)
+	})
+	return recorded
+}
+
+func (w *watch) needsPass(last uint64, now time.Time) bool {
+	p := w.pass
+	return p == nil || p.last != last && !p.reachedTip.IsZero() && now.Sub(p.reachedTip).Abs() >= restAfterPass
+}
+
+func (w *watch) beginPass(last uint64) {
+	guarded, place := w.guards(), storedPlace(w.env.Store, w.Chain)
+	// A penalty keeps its Monitor, and so its bids, unless a leader has read further and stored a newer one.
+	advanced := w.pass != nil && place.Height > w.pass.from.Height
+	maps.DeleteFunc(w.closes, func(_ ln.ShortID, c *closing) bool { return advanced || c.ClosedAs() != onchain.Revoked })
+	w.pass = &pass{last: last, from: place.Cursor, at: *place, channels: map[wire.OutPoint]ln.ShortID{}}
+	w.unreadable = map[ln.ShortID]bool{}
+	for _, alias := range channel.Aliases(w.env.Store) {
+		w.try(alias, func() { w.index(alias) })
+	}
+	if !w.guards() {
+		w.pass.at = blockcursor.Place{Cursor: w.Chain.Tip()} // No earlier block can matter.
+	} else if !guarded {
+		w.Log.Warn("a shard is not reading the chain, so this machine watches its channels for revoked commitments", "group", w.shard, "from_height", place.Height+1)
+	}
+	w.ask(w.pass.at.Cursor)
+}
+
+func (w *watch) index(alias ln.ShortID) {
+	fundings, onChain := channel.StoredFundings(&w.env, alias)
+	for _, funding := range fundings {
+		w.pass.channels[funding] = alias
+	}
+	if onChain {
+		w.follow(alias)
+	}
+}
+
+// follow gives a channel a Monitor, unless it has one.
+func (w *watch) follow(alias ln.ShortID) {
+	if w.closes[alias] != nil {
+		return
+	}
+	if m := channel.StoredMonitor(&w.env, alias); m != nil {
+		w.closes[alias] = &closing{Monitor: m, due: true}
+	}
+}
+
+// try does something for one channel, and gives that channel up for this pass if it panics.
+func (w *watch) try(alias ln.ShortID, do func()) {
+	if w.unreadable[alias] {
+		return
+	}
+	if err := contain(do); err != nil {
+		w.unreadable[alias] = true
+		delete(w.closes, alias)
+		w.Log.Error("a channel cannot be watched for revoked commitments", "group", w.shard, "channel", alias, "error", err)
+	}
+}
+
+func (w *watch) ask(after chain.Cursor) {
+	p, wake := w.pass, w.Wake
+	w.Chain.Next(after, func(b *chain.Block) {
+		p.next.Store(b)
+		wake()
+	})
+}
+
+// readBlock takes one at a time, so that a shard with many to read holds up no other.
+func (w *watch) readBlock() {
+	p := w.pass
+	b := p.next.Swap(nil)
+	if b == nil {
+		return
+	}
+	if after, needed := p.at.Detour(b); needed {
+		w.ask(after)
+		return
+	}
+	for _, tx := range b.Txs {
+		_, isCommitment := bolt3.ObscuredNumber(tx.MsgTx)
+		if alias, ours := p.channels[tx.TxIn[0].PreviousOutPoint]; ours && isCommitment {
+			w.try(alias, func() { w.follow(alias) })
+		}
+	}
+	for _, alias := range slices.Sorted(maps.Keys(w.closes)) {
+		c := w.closes[alias]
+		c.due = true
+		w.try(alias, func() { c.Connect(b) })
+	}
+	p.at.MoveTo(b)
+	w.ask(p.at.Cursor)
+}
+
+func (w *watch) punish(now time.Time) {
+	p := w.pass
+	view := onchain.View{Height: p.at.Height, Tip: w.Chain.Tip().Height, FeeRate: w.Chain.FeeRate(), Now: now, Stays: true}
+	if view.Height < view.Tip {
+		return
+	}
+	if p.reachedTip.IsZero() {
+		p.reachedTip = now
+	}
+	for _, alias := range slices.Sorted(maps.Keys(w.closes)) {
+		if c := w.closes[alias]; c.due {
+			w.try(alias, func() { w.publish(alias, c, view) })
+		}
+	}
+}
+
+// publish offers each penalty that has not been mined. Every block brings it here again, so a refusal needs no handling.
+func (w *watch) publish(alias ln.ShortID, c *closing, view onchain.View) {
+	penalties, searching := c.Punish(view)
+	if c.due = searching; searching {
+		w.Wake()
+	}
+	for _, tx := range penalties {
+		w.Chain.Broadcast(tx, nil)
+	}
+	if len(penalties) > 0 && !c.reported {
+		c.reported = true
+		w.Meter.Breaches.Add(1)
+		w.Log.Warn("punishing a revoked commitment for a shard that is not reading the chain", "group", w.shard, "channel", alias, "txid", c.ClosedBy())
+	}
+}

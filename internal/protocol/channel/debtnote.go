@@ -1,0 +1,43 @@
+package channel
+
+import (
+	"github.com/btcsuite/btcd/chainhash/v2"
+
+	"harborlane.example/spliced/internal/base/ln"
+	"harborlane.example/spliced/internal/bolt/lnwire"
+	"harborlane.example/spliced/internal/money/recovery"
+	"harborlane.example/spliced/internal/protocol/channel/splicing"
+)
+
+// HasForgottenPush reports whether a debt note was sealed by a later state of this channel.
+func HasForgottenPush(c *Channel, hash ln.Hash, n *lnwire.DebtNote) bool {
+	return ownsItsID(c) && c.Stored() && c.Splicer.HasForgotten(hash, n)
+}
+
+// ownsItsID matters because a seal names its channel by id, and a peer can give an old channel's id to one that it never funds.
+func ownsItsID(c *Channel) bool {
+	return c.Opener || c.Opening.Height != 0 || c.Guard.Freshness() == recovery.Stale
+}
+
+// ArchivePushes returns what checks the notes of a channel that has ended. It is nil unless a final close has spent a funding.
+func ArchivePushes(c *Channel) *splicing.PushArchive {
+	r := c.resolver()
+	if r == nil || !ownsItsID(c) {
+		return nil
+	}
+	if spent := r.monitor.ClosedFunding(c.env.Height); spent != (chainhash.Hash{}) {
+		return c.Splicer.Archive(spent)
+	}
+	return nil
+}
+
+// TakeDebtNote follows HasForgottenPush. Only a commitment can rule out a splice that the lost state signed, and ours may be revoked.
+// The note does not prove that it is, so a deadline or the operator can still release it.
+func TakeDebtNote(c *Channel, conn *Conn, hash ln.Hash, n *lnwire.DebtNote) {
+	c.Splicer.Remember(hash, n)
+	if c.offChain() {
+		c.Guard.LeaveToPeer()
+		c.fail("the peer has shown a debt that our state lacks")
+		c.greeting.conn = conn
+	}
+}

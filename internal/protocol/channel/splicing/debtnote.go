@@ -1,0 +1,124 @@
+package splicing
+
+import (
+	"crypto/hmac"
+	"encoding/binary"
+	"slices"
+
+	"github.com/btcsuite/btcd/chainhash/v2"
+	"github.com/btcsuite/btcd/wire/v2"
+
+	"harborlane.example/spliced/internal/base/ln"
+	"harborlane.example/spliced/internal/bolt/keys"
+	"harborlane.example/spliced/internal/bolt/lnwire"
+	"harborlane.example/spliced/internal/protocol/channel/events"
+)
+
+// A hub that is restored has forgotten the pushes that it came to owe after its backup. So it gives each payee a sealed note,
+// which the payee shows on every connection until it is paid. A close of the note's funding proves that no splice has paid it.
+
+// forgottenPush is the debt of a note that the channel has been shown.
+type forgottenPush struct {
+	Hash ln.Hash         `cbor:"1,keyasint"`
+	Note lnwire.DebtNote `cbor:"2,keyasint"`
+	// HandedOver says that the shard has the debt. The entry stays, so that the note counts once.
+	HandedOver bool `cbor:"3,keyasint,omitzero"`
+}
+
+// DebtNote returns a note for the push that we owe for a payment, or nil.
+func (sp *Splicer) DebtNote(hash ln.Hash) *lnwire.DebtNote {
+	r := sp.pushOf(hash)
+	if r == nil || r.ID > sp.LastPush {
+		return nil
+	}
+	n := &lnwire.DebtNote{Funding: sp.NoteFunding(hash), Height: uint32(sp.node.Height), Request: r.ID, Amount: r.Push.Amount}
+	n.Seal = sealOf(sp.node.Ring, sp.host.On().ID, hash, n)
+	return n
+}
+
+// NoteFunding is the funding on which the channel would close without a payment's push. If that waits for an earlier splice,
+// it is that splice's, which confirms whatever becomes of the hub's disk.
+func (sp *Splicer) NoteFunding(hash ln.Hash) wire.OutPoint {
+	earlier, _ := sp.likeliest()
+	for k := range sp.Candidates {
+		if k.Push.Hash == hash {
+			earlier = nil
+		}
+	}
+	if earlier == nil {
+		return sp.host.Funding().OutPoint
+	}
+	return earlier.OutPoint
+}
+
+// sealOf covers the channel's id, so a note is good on no other channel.
+func sealOf(ring *keys.Ring, id ln.ChannelID, hash ln.Hash, n *lnwire.DebtNote) [32]byte {
+	var numbers []byte
+	for _, number := range []uint64{uint64(n.Funding.Index), uint64(n.Height), n.Request, uint64(n.Amount)} {
+		numbers = binary.BigEndian.AppendUint64(numbers, number)
+	}
+	return ring.Secret("arrival/debt", id[:], hash[:], n.Funding.Hash[:], numbers)
+}
+
+// HasForgotten reports whether a note is this channel's, and for a push of which its state has never known.
+// A push changes no commitment, so the note may be the only sign that the channel has gone back.
+func (sp *Splicer) HasForgotten(hash ln.Hash, n *lnwire.DebtNote) bool {
+	return sp.Archive(chainhash.Hash{}).lacks(sp.node.Ring, hash, n)
+}
+
+// PushArchive is what checks a note once its channel is gone.
+type PushArchive struct {
+	Channel  ln.ChannelID  `cbor:"1,keyasint"`
+	Funding  wire.OutPoint `cbor:"2,keyasint"`
+	LastPush uint64        `cbor:"3,keyasint,omitzero"`
+	// Shown has the requests of the notes that have been taken.
+	Shown []uint64 `cbor:"4,keyasint,omitempty"`
+	// Spent is the txid of the funding that the close has spent. A lost splice may have replaced Funding.
+	Spent chainhash.Hash `cbor:"5,keyasint"`
+}
+
+// Archive takes the txid of the funding that a final close has spent.
+func (sp *Splicer) Archive(spent chainhash.Hash) *PushArchive {
+	a := &PushArchive{Channel: sp.host.On().ID, Funding: sp.host.Funding().OutPoint, LastPush: sp.LastPush, Spent: spent}
+	for _, f := range sp.Forgotten {
+		a.Shown = append(a.Shown, f.Note.Request)
+	}
+	return a
+}
+
+func (a *PushArchive) lacks(ring *keys.Ring, hash ln.Hash, n *lnwire.DebtNote) bool {
+	// A stand-in's commitment may be the peer's forgery, on another output of the same transaction.
+	if a.Funding.Hash == n.Funding.Hash && a.Funding != n.Funding {
+		return false
+	}
+	seal := sealOf(ring, a.Channel, hash, n)
+	return hmac.Equal(seal[:], n.Seal[:]) && n.Request > a.LastPush && !slices.Contains(a.Shown, n.Request)
+}
+
+// Redeem returns the debt of a note that no splice has paid, once. It returns nil for any other note.
+func (a *PushArchive) Redeem(ring *keys.Ring, hash ln.Hash, n *lnwire.DebtNote) *events.Unpushed {
+	if n.Funding.Hash != a.Spent || !a.lacks(ring, hash, n) {
+		return nil
+	}
+	a.Shown = append(a.Shown, n.Request)
+	return unpushed(hash, n)
+}
+
+func unpushed(hash ln.Hash, n *lnwire.DebtNote) *events.Unpushed {
+	return &events.Unpushed{Push: lnwire.Push{Hash: hash, Amount: n.Amount}, ForgottenSince: int32(n.Height)}
+}
+
+// Remember takes a note for which HasForgotten holds.
+func (sp *Splicer) Remember(hash ln.Hash, n *lnwire.DebtNote) {
+	sp.Forgotten = append(sp.Forgotten, &forgottenPush{Hash: hash, Note: *n})
+}
+
+// HandOverForgotten is told the funding that a final close has spent. It may be one that this state lacks.
+func (sp *Splicer) HandOverForgotten(funding chainhash.Hash) {
+	for _, f := range sp.Forgotten {
+		if !f.HandedOver && f.Note.Funding.Hash == funding {
+			f.HandedOver = true
+			sp.host.Raise(unpushed(f.Hash, &f.Note))
+		}
+	}
+}

@@ -1,0 +1,105 @@
+package channel
+
+import (
+	"cmp"
+	"math"
+	"slices"
+
+	"github.com/btcsuite/btcd/chainhash/v2"
+
+	"harborlane.example/spliced/internal/base/ln"
+	"harborlane.example/spliced/internal/bolt/bolt3"
+	"harborlane.example/spliced/internal/keeper/tower"
+	"harborlane.example/spliced/internal/money/claim"
+	"harborlane.example/spliced/internal/money/feebump"
+	"harborlane.example/spliced/internal/money/sweep"
+	"harborlane.example/spliced/internal/protocol/channel/commitments"
+)
+
+// A payer that has our preimage can publish a commitment with its HTLC, and take that back after the claim window. So a phone
+// leaves signed claims with its tower. Their fees rise with their relative timelocks, so that the tower cannot begin with the dearest.
+const (
+	// maxRungs is the most versions of one claim, and the last of them is valid after lastRung blocks.
+	maxRungs = 8
+	lastRung = 112
+	// claimBytes bounds the first version of a sealed claim and rungBytes each other. boxesBytes bounds their wrapping.
+	claimBytes, rungBytes, boxesBytes = 420, 90, 4096
+)
+
+// TowerClaims signs the claims of the settled payments on every commitment that could be mined, the largest first.
+// leftOut counts the payments with a claim that has found no room.
+func (c Warded) TowerClaims(payout []byte) (sealed []tower.SealedClaims, leftOut int) {
+	// Only we can publish our commitment, so until we do its claims get just the room that is left over.
+	var needed, spare []commitments.Settled
+	for _, o := range c.commits.SettledOutputs() {
+		if o.Ours && !c.onChain() {
+			spare = append(spare, o)
+		} else {
+			needed = append(needed, o)
+		}
+	}
+	// One payment's claims stay together, or the payer would publish the commitment that has the fewest.
+	largestFirst := func(a, b commitments.Settled) int {
+		return cmp.Or(cmp.Compare(b.Terms.Amount, a.Terms.Amount), cmp.Compare(a.ID, b.ID))
+	}
+	slices.SortStableFunc(needed, largestFirst)
+	slices.SortStableFunc(spare, largestFirst)
+	rungs := maxRungs
+	for rungs > 2 && roomFor(rungs) < len(needed) {
+		rungs--
+	}
+	outputs, room := slices.Concat(needed, spare), roomFor(rungs)
+	var order []chainhash.Hash
+	ladders := map[chainhash.Hash][]tower.Ladder{}
+	for _, o := range outputs[:min(len(outputs), room)] {
+		ladder := c.ladder(&o, payout, rungs)
+		if ladder == nil {
+			continue
+		}
+		if ladders[o.Commitment] == nil {
+			order = append(order, o.Commitment)
+		}
+		ladders[o.Commitment] = append(ladders[o.Commitment], ladder)
+	}
+	for _, id := range order {
+		sealed = append(sealed, tower.Seal(id, ladders[id]))
+	}
+	return sealed, len(slices.CompactFunc(needed[min(len(needed), room):], func(a, b commitments.Settled) bool { return a.ID == b.ID }))
+}
+
+// roomFor is how many claims of that many versions a tower takes.
+func roomFor(rungs int) int {
+	return min(tower.MaxClaims, (tower.MaxClaimBytes-boxesBytes)/(claimBytes+(rungs-1)*rungBytes))
+}
+
+// ladder returns nil for an output whose claim needs a coin, or would cost over half of it.
+func (c Warded) ladder(o *commitments.Settled, payout []byte, rungs int) (ladder tower.Ladder) {
+	b, owner, other := c.env.Curve, &c.Remote.Basepoints, &c.Local.Basepoints
+	if o.Ours {
+		owner, other = other, owner
+	}
+	keys := bolt3.DeriveKeys(b, owner, other, o.Point)
+	path := claim.HTLCSuccess(bolt3.DeriveSecret(c.secrets().HTLC, c.Local.HTLC, o.Point), keys.HTLCScript(o.Terms), o.Preimage, claim.NoDeadline)
+	spend := claim.Claim{OutPoint: o.OutPoint(), Amount: o.Terms.Amount.Sat(), Path: &path}
+	if o.Ours && o.Terms.HasSecondStage() {
+		if o.PrepaidSig == nil {
+			return nil
+		}
+		stage := sweep.SecondStage{Keys: &keys, Delay: c.Local.Delay}
+		return tower.Ladder{stage.Prepaid(b, sweep.HTLC{Claim: spend, Terms: o.Terms, PeersSignature: *o.PrepaidSig})}
+	}
+	weight, most := path.WeightAlone(payout), min(feebump.ClaimBudget(spend.Amount), sweep.MaxFee(spend.Amount, payout))
+	if most < ln.MinFeeRate.Fee(weight) {
+		return nil
+	}
+	first := min(most, c.env.Market().Fee(weight))
+	for rung, last := 0, (feebump.Bid{}); rung < rungs; rung++ {
+		growth := math.Pow(float64(most)/float64(first), float64(rung)/float64(rungs-1))
+		fee := min(most, ln.Sat(math.Round(float64(first)*growth)))
+		if fee >= last.Outbid(weight) {
+			path.Sequence, last = uint32(bolt3.HTLCSequence+rung*lastRung/(rungs-1)), feebump.Bid{Fee: fee, Weight: weight}
+			ladder = append(ladder, sweep.Alone(b, spend, payout, fee))
+		}
+	}
+	return ladder
+}

@@ -1,0 +1,83 @@
+package invoices
+
+import (
+	"encoding/binary"
+	"encoding/hex"
+	"strings"
+	"time"
+
+	"harborlane.example/spliced/internal/base/ln"
+	"harborlane.example/spliced/internal/bolt/onion"
+	"harborlane.example/spliced/internal/contract/group"
+	"harborlane.example/spliced/internal/contract/op"
+)
+
+// An invoice for an offer has no row until a payment comes. Its terms are the path_id of its blinded path, which only we can
+// decrypt, and its preimage is a MAC of them. So terms that we did not write lead to no hash that we have given out.
+
+// Offered is the terms of such an invoice.
+type Offered struct {
+	Offer      op.OfferID
+	Amount     ln.Msat
+	Expires    time.Time
+	FinalDelta uint16
+	// Note becomes its description.
+	Note string
+}
+
+// offeredHead is the start of a path_id, and the note is the rest. An invoice that is out must be readable after an upgrade.
+type offeredHead struct {
+	Offer      op.OfferID
+	Salt       [16]byte
+	Amount     ln.Msat
+	Expires    int64
+	FinalDelta uint16
+}
+
+const (
+	// OfferedFor is how long such an invoice lasts, so its expiry also dates it.
+	OfferedFor = time.Hour
+	// maxNote keeps a path small enough for a trampoline's onion.
+	maxNote = 140
+	// adoptedFor is how long the row of an unpaid invoice stays. A later payment makes it again.
+	adoptedFor = 5 * time.Minute
+)
+
+// Seal returns the path_id and the hash of a new invoice, and stores nothing.
+func (reg *Registry) Seal(terms Offered) (pathID []byte, hash ln.Hash) {
+	head := offeredHead{Offer: terms.Offer, Amount: terms.Amount, Expires: terms.Expires.Unix(), FinalDelta: terms.FinalDelta}
+	_, _ = reg.env.Rand().Read(head.Salt[:])                // it cannot fail
+	pathID, _ = binary.Append(nil, binary.BigEndian, &head) // its size is fixed
+	pathID = append(pathID, strings.ToValidUTF8(terms.Note[:min(len(terms.Note), maxNote)], "")...)
+	return pathID, reg.preimageOf(pathID).Hash()
+}
+
+func (reg *Registry) preimageOf(pathID []byte) *ln.Preimage {
+	return new(ln.Preimage(reg.shard.Ring.Secret("offer preimage", pathID)))
+}
+
+// adopt makes the row of an offer's invoice, if a payload is for one that has none and has not expired. From then on it is like any
+// other, and so refuses a second payment. Only a wallet issues offers, and its one shard has every hash.
+func (reg *Registry) adopt(hash ln.Hash, payload *onion.Payload) {
+	if len(payload.PathID) == 0 {
+		return
+	}
+	var head offeredHead
+	size, err := binary.Decode(payload.PathID, binary.BigEndian, &head)
+	preimage, expires := reg.preimageOf(payload.PathID), time.Unix(head.Expires, 0)
+	if err != nil || preimage.Hash() != hash || !reg.env.Now().Before(expires) || reg.shard.ShardOf(hash[:]) != reg.env.Self() || reg.invoice(hash) != nil {
+		return
+	}
+	if reg.restore.Predates(expires.Add(-OfferedFor).Unix()) { // A lost state may have been paid for it.
+		return
+	}
+	add := &op.AddInvoice{
+		Hash: hash, Preimage: preimage, Secret: payload.Payment.Secret, Amount: head.Amount, FinalDelta: uint32(head.FinalDelta),
+		Description: string(payload.PathID[size:]), ExternalID: hex.EncodeToString(head.Offer[:]),
+		Expires: group.Sooner(expires, reg.env.Now().Add(adoptedFor)), Requested: true,
+	}
+	if policy := reg.Receiving(); policy.FeeLimit > 0 {
+		add.FollowPolicy(policy)
+	}
+	reg.addInvoice(add) // It refuses one that was paid and has been pruned, and the payment then finds no invoice.
+}

@@ -1,0 +1,106 @@
+package invoices
+
+import (
+	"harborlane.example/spliced/internal/base/codec"
+	"harborlane.example/spliced/internal/base/ln"
+	"harborlane.example/spliced/internal/bolt/lnwire"
+	"harborlane.example/spliced/internal/bolt/lsps"
+	"harborlane.example/spliced/internal/bolt/onion"
+	"harborlane.example/spliced/internal/contract/keyspace"
+	"harborlane.example/spliced/internal/contract/op"
+)
+
+// This file has the one rule for what a seller may keep of a payment, and the wallet's standing fee policy, on which that may rest.
+
+// Receiving returns the policy, to read.
+func (reg *Registry) Receiving() *op.Receiving {
+	if reg.receiving == nil {
+		reg.receiving = new(op.Receiving)
+		if data := reg.env.Get([]byte(keyspace.Receiving)); data != nil {
+			codec.StoredIn(data, reg.receiving)
+		}
+	}
+	return reg.receiving
+}
+
+// SetReceiving changes the policy, also for the invoices that are open.
+func (reg *Registry) SetReceiving(policy op.Receiving) {
+	reg.receiving = &policy
+	reg.env.Put([]byte(keyspace.Receiving), codec.Marshal(&policy))
+}
+
+// agreement is a fee that a payee has agreed to, for a payment of at least that total.
+type agreement struct{ Total, Fee ln.Msat }
+
+// mayKeep is the most that an invoice's seller may keep of a payment. A fee for which the seller is funding a channel
+// holds whatever has become of the policy.
+func (reg *Registry) mayKeep(inv *invoice, total ln.Msat) (limit ln.Msat) {
+	if !inv.ByPolicy {
+		return inv.OpeningFee
+	}
+	if policy := reg.Receiving(); policy.Names(*inv.Seller) {
+		limit = policy.LimitFor(total)
+	}
+	if reg.awaits(inv) && total >= inv.Agreed.Total {
+		limit = max(limit, inv.Agreed.Fee)
+	}
+	return limit
+}
+
+// JudgePrice tells a seller whether we would pay its price for the payment that a part belongs to. It returns nil while it cannot
+// judge. It binds us to nothing, since the seller shows the whole payment before it spends.
+func (reg *Registry) JudgePrice(from ln.NodeID, m *lnwire.PriceOffer) *lnwire.PriceAnswer {
+	answer := &lnwire.PriceAnswer{ArrivalID: m.ArrivalID}
+	if reg.shard.ShardOf(m.Hash[:]) != reg.env.Self() {
+		return answer
+	}
+	if reg.cannotJudge(m.Hash) {
+		return nil
+	}
+	s, _ := reg.peelArrival(m.Hash, []lnwire.ArrivalPart{m.Part})
+	if s == nil { // It may be a keysend, which buys nothing.
+		return answer
+	}
+	p, inv := s.Parts[0], reg.invoice(m.Hash)
+	if inv == nil || !inv.accepts(p, reg.shard.BlocksLeft(p.Expiry)) {
+		answer.Failure = onion.Fail(p.From.Secret, p.rejection())
+		return answer
+	}
+	quote := lsps.Quote{MinFee: lsps.Amount(m.MinFee), FeePPM: m.FeePPM, MaxPayment: lsps.Amount(ln.MaxMoney.Msat())}
+	if fee, refusal := quote.Fee(p.Total); refusal != nil || !inv.orderedFrom(from) || fee > reg.mayKeep(inv, p.Total) {
+		return answer
+	}
+	answer.Total = p.Total
+	// Parts that have come over a channel cannot join those that buy room. Their payer sends them again.
+	if ahead := reg.sets[m.Hash]; ahead != nil {
+		reg.giveBack(ahead, (*part).timeout)
+	}
+	return answer
+}
+
+// AddRequested stores an invoice that a payer has asked for, and reports whether it could.
+func (reg *Registry) AddRequested(add *op.AddInvoice) bool {
+	if reg.shard.Unable() != nil || reg.dateUnknown() || reg.shard.ShardOf(add.Hash[:]) != reg.env.Self() {
+		return false
+	}
+	_, added := reg.addInvoice(add).(*op.Invoice)
+	return added
+}
+
+// IsOpen reports whether an invoice can still be paid.
+func (reg *Registry) IsOpen(hash ln.Hash) bool {
+	inv := reg.invoice(hash)
+	return inv != nil && inv.Status == op.InvoiceOpen
+}
+
+// WithdrawRequested cancels an invoice of which no payment is under way, and reports whether it has.
+func (reg *Registry) WithdrawRequested(hash ln.Hash) bool {
+	return reg.IsOpen(hash) && reg.sets[hash] == nil && reg.cancel(reg.invoice(hash)) == nil
+}
+
+// leavesNoTrace reports whether a status is kept out of the events and the listings. Strangers ask for such invoices,
+// and must not fill a wallet's history or its disk.
+func (inv *invoice) leavesNoTrace(status op.InvoiceStatus) bool {
+	return inv.Requested && (inv.Status == "" || inv.Status == op.InvoiceOpen) &&
+		(status == op.InvoiceOpen || status == op.InvoiceExpired || status == op.InvoiceCancelled)
+}

@@ -1,0 +1,117 @@
+package onchain_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/btcsuite/btcd/wire/v2"
+	"github.com/stretchr/testify/require"
+
+	"harborlane.example/spliced/internal/base/ln"
+	"harborlane.example/spliced/internal/contract/group"
+	"harborlane.example/spliced/internal/contract/keyspace"
+	"harborlane.example/spliced/internal/contract/op"
+	"harborlane.example/spliced/internal/groupkit/move"
+	"harborlane.example/spliced/internal/lab/openbugs"
+	"harborlane.example/spliced/internal/lab/rig"
+)
+
+// The shard has the same records as after an override that lost nothing, where a failure must stay final.
+func TestOpenBugAnOverrideKeepsAFailureThatItsLostRecordsRepeated(t *testing.T) {
+	t.Parallel()
+	w := newTown(t)
+	preimage := ln.Preimage{1}
+	pay := op.Pay{Key: "once", Payee: w.payee.ID, Hash: preimage.Hash(), Keysend: &preimage, Amount: 1000, FinalDelta: 200}
+	shard := w.hub.ShardOf(pay.Hash[:])
+	w.payee.Wire.Cut()
+	first := shard.Call(new(pay))
+	w.Advance(5 * time.Minute)
+	require.Equal(t, op.PaymentFailed, rig.Answer[op.Payment](w.World, first).Status)
+	old := w.hub.Backup()
+	w.Heal()
+	second := shard.Call(new(pay))
+	w.Advance(time.Second)
+	require.Equal(t, op.PaymentSucceeded, rig.Answer[op.Payment](w.World, second).Status)
+	w.payee.Stop()
+	shard.Overrulings++
+	w.hub.Override(old)
+	w.Advance(time.Minute)
+	openbugs.Expect(t, "unlisted-36", shard.Ask(&op.GetPayment{Hash: pay.Hash}).(*op.Payment).Status != op.PaymentFailed, "a payment that was made does not read as failed")
+}
+
+func TestOpenBugAnOverriddenShardPunishesNothingWhileItsSurveyWaits(t *testing.T) {
+	t.Parallel()
+	w := newTown(t)
+	tx, shard := w.revoke()[0].Tx, w.hub.ShardOf(w.payee.ID[:])
+	w.hub.Override(w.hub.Backup())
+	for _, g := range w.hub.Groups {
+		if g != shard && g != w.hub.Control() {
+			g.Stop()
+		}
+	}
+	w.payee.Stop()
+	w.force(tx)
+	w.Advance(time.Minute)
+	w.Mine(10)
+	spent := false
+	for i := range tx.TxOut {
+		spent = spent || len(w.Chain.Spenders(wire.OutPoint{Hash: tx.TxHash(), Index: uint32(i)})) > 0
+	}
+	for _, g := range w.hub.Groups {
+		if g.App() == nil {
+			g.Restart()
+		}
+	}
+	w.Advance(time.Second)
+	w.punished(tx)
+	openbugs.Expect(t, "unlisted-29", spent, "a revoked commitment is punished")
+}
+
+func TestOpenBugShardsCannotMergeAfterAnOverrideOfOne(t *testing.T) {
+	t.Parallel()
+	w := newTown(t)
+	w.hub.OverrideOne(w.hub.Groups[group.Shard(0)], w.hub.Backup())
+	w.Advance(time.Minute)
+	w.Heal()
+	phase := w.hub.AwaitMove(w.hub.BeginMerge(group.Shard(1), group.Shard(0)))
+	openbugs.Expect(t, "unlisted-47", phase == move.Done, "two shards can be merged")
+}
+
+func TestOpenBugShardsCannotMergeAfterAPeersProof(t *testing.T) {
+	t.Parallel()
+	w := newTown(t)
+	old := w.hub.Backup()
+	w.revoke()
+	w.hub.Restore(old)
+	late := w.hub.Groups[group.Shard(0)]
+	if late == w.hub.ShardOf(w.payee.ID[:]) {
+		late = w.hub.Groups[group.Shard(1)]
+	}
+	w.Advance(time.Second)
+	late.Stop() // Real shards never learn of the proof at the same instant.
+	w.Heal()
+	w.Advance(time.Second)
+	late.Restart()
+	w.Advance(time.Minute)
+	w.hub.Recover()
+	w.Heal()
+	phase := w.hub.AwaitMove(w.hub.BeginMerge(group.Shard(1), group.Shard(0)))
+	openbugs.Expect(t, "disks-6", phase == move.Done, "two shards can be merged")
+}
+
+func TestOpenBugARowThatCannotBeDecodedStopsItsGroup(t *testing.T) {
+	t.Parallel()
+	w := newPhoneTown(t)
+	hash := ln.Hash{1}
+	shard := w.payee.ShardOf(hash[:])
+	disk := w.payee.Backup()
+	disk[slices.Index(w.payee.Groups, shard)].Put(keyspace.Invoices+string(hash[:]), []byte{0xff})
+	w.payee.Restore(disk)
+	var stopped any
+	func() {
+		defer func() { stopped = recover() }()
+		shard.Ask(&op.GetInvoice{Hash: hash})
+	}()
+	openbugs.Expect(t, "unlisted-31", stopped == nil, "one faulty row stops only the call that reads it", stopped)
+}

@@ -1,0 +1,25 @@
+package payer_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"harborlane.example/spliced/internal/contract/op"
+	"harborlane.example/spliced/internal/lab/rig"
+)
+
+func TestAConnectedPhoneLearnsAReloadedTrampolinePrice(t *testing.T) {
+	t.Parallel()
+	w := newNetwork(t, setup{})
+	for _, ppm := range []uint32{2 * price.FeePPM, price.FeePPM / 2} {
+		fees := op.Price{Base: price.BaseFee, PPM: ppm}
+		w.hub.Reload(op.Prices{Forwarding: op.Price{Base: rig.Policy.BaseFee, PPM: rig.Policy.FeePPM}, Trampoline: fees})
+		w.Run()
+		require.Equal(t, fees.In(price), w.phone.View().Trampoline)
+
+		w.phone.Wire.Cut()
+		w.Heal()
+		require.Equal(t, fees.In(price), w.phone.View().Trampoline, "whatever the init said")
+	}
+}

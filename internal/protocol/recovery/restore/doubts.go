@@ -1,0 +1,125 @@
+package restore
+
+import (
+	"time"
+
+	"harborlane.example/spliced/internal/contract/keyspace"
+	"harborlane.example/spliced/internal/contract/op"
+	"harborlane.example/spliced/internal/protocol/switchkit"
+)
+
+// This file has the questions that payments and invoices ask. Each answer is no on a shard that was never restored.
+
+// Restored reports whether the shard has ever been.
+func (rv *Reviewer) Restored() bool { return rv.review != nil }
+
+// Began is when this run of the shard did.
+func (rv *Reviewer) Began() time.Time { return rv.outset.At }
+
+// Covers reports whether a review is under way, and the stale disk may have had a record of that date.
+func (rv *Reviewer) Covers(created time.Time) bool {
+	return rv.Reviewing() && !created.After(rv.review.until())
+}
+
+// Frozen reports whether all that is in flight is the stale disk's, and since when. A review must be under way.
+func (rv *Reviewer) Frozen() (since time.Time, frozen bool) { return rv.review.At, rv.review.Frozen }
+
+// OpenOnCopy reports whether an invoice with that expiry was still open when the stale disk was copied. A review must be under way.
+func (rv *Reviewer) OpenOnCopy(expires time.Time) bool {
+	return !switchkit.ExpiryTime(expires).Before(rv.review.FirstExpiry)
+}
+
+// MayBeRepeated reports whether a lost state may have repeated a payment that is about to fail here, under its key or another.
+func (rv *Reviewer) MayBeRepeated(created time.Time, status op.PaymentStatus) bool {
+	r := rv.review
+	return r != nil && (!created.After(r.restoredBy()) || status == op.PaymentUnknown && !created.After(r.until()))
+}
+
+// Predates reports whether an invoice is old enough for a lost state to have paid it.
+func (rv *Reviewer) Predates(issued int64) bool {
+	return rv.review != nil && issued != 0 && issued <= rv.review.restoredBy().Unix()
+}
+
+// MayPredateHalt reports whether a proof has halted the shard, and a request may have got its preimage or its invoice before that.
+func (rv *Reviewer) MayPredateHalt(pay *op.Pay) bool {
+	r := rv.review
+	return r != nil && !r.Halted.IsZero() && (pay.Keysend != nil || pay.Issued != 0 && pay.Issued <= r.Halted.Add(payeeClockSlack).Unix())
+}
+
+// retriedFor is how long after a node has gone back to work its clients are taken to retry what they asked of its lost state.
+const retriedFor = 30 * time.Minute
+
+// MayRetryLostKey reports whether a payment was begun in that time, and has nothing but its key to tell it from a lost state's.
+// Any invoice of that time may have come from an address. MayPredate covers those that follow the restore itself.
+func (rv *Reviewer) MayRetryLostKey(pay *op.Pay, begun time.Time) bool {
+	if pay.Keysend != nil {
+		return rv.JustResumed(begun) && pay.Keysend.Tagged(pay.Payee)
+	}
+	return rv.review != nil && time.Unix(pay.Issued, 0).Sub(rv.recovered).Abs() <= retriedFor
+}
+
+func (rv *Reviewer) JustResumed(at time.Time) bool {
+	return rv.review != nil && min(at.Sub(rv.review.restoredBy()).Abs(), at.Sub(rv.recovered).Abs()) <= retriedFor
+}
+
+// MayReuseLostKey reports whether a payment was begun on a stale disk before the proof came, and could be tried again after that failure.
+// A lost state may have paid its key under another hash, as a keysend or a payment to an address.
+func (rv *Reviewer) MayReuseLostKey(created time.Time, failure op.Code) bool {
+	r := rv.review
+	if r == nil || !failure.Retryable() || created.After(r.Halted) {
+		return false
+	}
+	// Once the clock has gone back, new payments have such dates too. But none is begun during the review, or is dated in the future.
+	return !rv.setBackBehind(r.Halted) || rv.Reviewing() || rv.setBackBehind(created)
+}
+
+const (
+	// payeeClockSlack is how far ahead of ours any payee's clock is allowed to be.
+	payeeClockSlack = 30 * time.Minute
+	// wrongZone is the same for a payee that has refused its invoice, as it would a paid one.
+	wrongZone = 26 * time.Hour
+	// usualSkew is how far in the future an invoice may be dated before its date says nothing.
+	usualSkew = time.Minute
+)
+
+// MayPredate reports whether an invoice that is dated after a restore may have been made before it, if its payment fails with that code.
+// It is safe to try, since a payee refuses a paid invoice. But a failure does not show that it is unpaid.
+// A wallet from its seed gets no plain slack: it has no channel yet, so its user would meet that doubt at every first payment.
+// A hub does, since even its own machines' clocks differ.
+func (rv *Reviewer) MayPredate(issued int64, begun time.Time, failure op.Code) bool {
+	r, date := rv.review, time.Unix(issued, 0)
+	switch {
+	case r == nil || issued == 0:
+		return false
+	case rv.Forgetful() && date.Sub(begun) > usualSkew:
+		return true
+	case failure == op.Rejected:
+		return date.Sub(r.restoredBy()) <= wrongZone
+	}
+	return (!r.FromSeed || rv.shard.Hub) && date.Sub(r.restoredBy()) <= payeeClockSlack
+}
+
+// SeemsToPredate reports whether such an invoice bears both signs: it is dated just after the restore, by a clock that is ahead.
+func (rv *Reviewer) SeemsToPredate(issued int64, begun time.Time) bool {
+	date := time.Unix(issued, 0)
+	return rv.review != nil && date.Sub(begun) > usualSkew && date.Sub(rv.review.restoredBy()) <= payeeClockSlack
+}
+
+// forgetfulFor is how long after a restore a missing record is not taken to mean that nothing happened.
+const forgetfulFor = 30 * 24 * time.Hour
+
+// Forgetful reports whether a restore is so recent that a missing record proves nothing.
+func (rv *Reviewer) Forgetful() bool {
+	return rv.review != nil && rv.env.Now().Sub(rv.review.restoredBy()) < forgetfulFor
+}
+
+// Missing returns the answer for a payment or an invoice of which there is no record.
+func (rv *Reviewer) Missing(field, message string) *op.Error {
+	if rv.Forgetful() {
+		return ErrForgotten
+	}
+	if o := switchkit.Load[lastOverride](rv.env, []byte(keyspace.LastOverride)); o != nil && rv.env.Now().Sub(o.At).Abs() < forgetfulFor {
+		return errOverridden
+	}
+	return &op.Error{Code: op.NotFound, Field: field, Message: message}
+}

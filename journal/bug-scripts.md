@@ -1,0 +1,39 @@
+# The scripts of earlier bugs, after the changes to receiving
+
+The scripts of 0.4.0's and 0.5.0's bugs were [last played](bugs/scripts.md) before standing policies, the small reserve, delayed refunds and offers. They were played again on a busy host, with lnd, Core Lightning, btcd and ElectrumX.
+**No case showed its bug.** Some needed a change to set their scene, and those changes are not in the project.
+
+| Scripts | Commit | Played | Hold | Broken | No scene |
+| --- | --- | --- | --- | --- | --- |
+| 0.5.0's, unchanged | 14d1e117 | 37 of 37 | 35 | 0 | 2 |
+| 0.4.0's, amended while they ran | 14d1e117 | 257 of 257 | 238 | 0 | 19 |
+| 0.5.0's, with Core Lightning 26.12 | 8c43086d | 37 of 37 | 37 | 0 | 0 |
+| 0.4.0's, amended | 8c43086d | 257 of 257 | 257 | 0 | 0 |
+| 0.5.0's, with Core Lightning 26.12 | 4c137b7e | 37 of 37 | 37 | 0 | 0 |
+| 0.4.0's rank 1, amended, until time ran out | 4c137b7e | 40 of 67 | 40 | 0 | 0 |
+| field-10, unchanged | 8c43086d | 4 of 4 | 4 | 0 | 0 |
+| The controls of 14 bugs of 0.4.0 that had no scene, amended | 8c43086d | 25 of 25 | 25 | 0 | 0 |
+
+Each of the 21 cases with no scene held on 14d1e117 or 8c43086d once it was set again. The controls of network-6 and routing-9 held too. The other controls were not played.
+
+## Why scenes were not set
+
+A case marked * was amended before its turn came, so it is not among the 19.
+
+| Cases | Cause | Change to the script | Go test |
+| --- | --- | --- | --- |
+| signing-1, signing-2 | The liar patches source that [has moved](layers.md) | New paths | `TestAnUnconfirmedChannelThatHasPaidNoOrderPaysNothingElse`, `TestAFundingWithoutTheChannelsOutputEndsItAndItsHeldPayments`, `TestOnlyItsSellerKeepsAnInvoicesFee`. As strict |
+| signing-3* | The same | The same | `TestAPeerGetsNoUpdateSignedForThePublicChannelThatItNamesAsItsAlias`. As strict about the signature, but no lnd pays afterwards |
+| signing-4*, signing-5*, signing-6* | The same | The same | `TestAFeeThatNoServerBroadcastsIsRefusedEvenAsARepeat`, `TestASpliceWithATimeLockIsRefused`, `TestACommitmentMustHaveAnOutput`. **None is as strict:** each requires the refusal, where its script also follows the money |
+| suspects-11, suspects-2*, strain-1* to strain-4*, strain-6*, strain-8* | The mock peer calls methods of `commitments.State` that have changed | It is built from 0.5.0's source | [As before](bugs/scripts.md#every-case-that-did-not-hold). Those of suspects-11 and strain-1 are as strict. The others [bound the cause and not the scene](test-changes.md) |
+| strain-5*, strain-7* | The same | The same | `TestARestoredHubOutlivesItsOwnTimeoutOfADoubtedForward` is as strict. `TestAPeerWithAHundredChannelsAndMoreGetsItsDraftsAsItAnswers` tests the cause, and counts no disconnections |
+| claims-1, claims-2, claims-6, suspects-9, suspects-12 | Their peer runs 0.3.0, which the changelog says is refused | This release, built with BOLT 3's commitments and no small reserve | As before. Those of claims-2 and suspects-9 test the cause only |
+| backups-6 `upgrade` | Its hub runs 0.3.0 | A hub of 0.5.0 | `TestACopyThatRehearsesAnUpgradeLeavesItsOriginalCurrent` |
+| resize-12 `received`, servers-14 | The changelog's rule that an unconfirmed channel pays only invoices that trust it | Such an invoice | As before |
+| suspects-1, reports-1, funds-5, funds-10*, funds-11*, embed-4*, suspects-18*, and the recorder's scenes* | They add up every field of the wallet's balance, which now has the text `swap_in_reason` | The `swap_in` fields are left out | None is needed, since every assertion is kept |
+| routing-9 | It never saw the splice in the graph, which fits [scripts-2](bugs/scripts.md#the-race-in-routing-9s-scene-scripts-2). That was not traced | None. It held in both later runs | `TestARestartKeepsAChannelThatMayBeSplicing` |
+| network-6 | The script read half a line of its plugin's file | None. It held in the later runs | |
+| network-8 | It was given Core Lightning 26.06 | None. It needs 26.12 | |
+
+These Go tests, and those in the earlier page's table, pass on 8c43086d. They were not broken on purpose, and the amended scripts were not played on the releases that had the bugs.
+The mock peer offers 0.5.0's features, so its cases do not reach delayed refunds or the small reserve.

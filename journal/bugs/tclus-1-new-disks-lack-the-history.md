@@ -1,0 +1,7 @@
+# tclus-1: replacing every disk in turn erases the history of forwards
+
+**Fixed.** A tester replaced three disks one after another, as the manual says, over slow links. `cluster status --wait` returned before each new disk had copied the old forwards, so the third wipe took the last copy. No money was lost. The bug is older than 0.6.0, and its own test hid it, by waiting for the files.
+
+`GetCluster` now asks every archive what it covers, and is unsettled while a machine lacks a span of its shards that another has (`node/archivegaps.go`). The test now waits only as the manual says. That alone still passed without the fix, since joining took longer than its small copy, so it also empties only the archives.
+
+A flag in each machine's report would need no call, but needs a new field, and is wrong between a machine's gaining a replica and its next look. Only the gaps before a machine's newest span count, since a follower under load always lacks the newest batch.

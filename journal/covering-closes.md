@@ -1,0 +1,46 @@
+# Covering strangers' closes
+
+## The problem
+
+A hub took HTLCs whatever its wallet held. A stranger with no claim window can take such an HTLC back if the hub cannot pay for the close in time, and it chooses when its closes come
+([reserve-2](bugs/unlisted-14-the-reserve-does-not-grow.md), [seeds-138280356](bugs/seeds-138280356-a-renewal-spent-the-reserve.md), [batch-1](bugs/batch-1-one-claim-voids-all-timeouts.md)).
+Refusing those HTLCs had been tried, and was undone because a hub with 100,000 sat then served one payer of nine. We now take that cost: a refusal can be retried, and a loss cannot.
+
+## The rule
+
+A hub admits a stranger's plain HTLC only while its wallet covers all such closes at 100 sat/vB. `risk.Claims.Fees` prices one channel, and `wallet.CloseCover` is the money.
+
+| Design | Verdict |
+| --- | --- |
+| The control group tells each shard its share at each block | Not built. A reserve of 2,000,000 sat over 32 shards is less than one close each |
+| It tells all shards whether the wallet is full | Not built. A thief sends all its HTLCs between two blocks |
+| A third class of the [leases](stranger-limit.md), whose limit is the wallet | Chosen. It is exact across shards, failovers and moves, with code that is tested already |
+
+The limit of this class can fall, so the control group recalls the unused leases at a block if they are over it. Until that block, a shard can still use a lease from before a withdrawal. The reserve itself cannot be withdrawn.
+
+Windowed forwards are counted at each block, and not leased. They are the payment path of every customer, must never be refused for a stranger's sake, and would ask the control group far too often.
+
+**Wrong first.** The cover was the wallet's balance. The first test then lost a payment that it had admitted: eight coins of 12,500 sat cost 54,400 sat to spend at 100 sat/vB. The cover is now what the coins are worth at that rate, so a stranger's dust adds nothing either.
+
+## Change with no leader
+
+A close whose control group is silent pays its change to the first change address, whose key any shard can derive. The shard now lends that change again.
+The danger is that the wallet spends the same coin in a funding, which our own claim would then void. So a shard reuses only change that still has the size of a reserve coin, and the wallet puts such coins in its reserve before any other.
+With eight closes and eight coins, each close needs two transactions. All eight payments are now claimed, and the test fails without the reuse.
+
+## Closing early
+
+[A pin](bugs/spike-3-a-pinned-commitment.md) or a spike takes a plain HTLC if it lasts from our close to the expiry. A hub now closes 72 blocks ahead, and not 18, once over 100,000 sat have gone unsigned for 6 blocks.
+Windowed HTLCs are left out, or the channels of sleeping payers would close sooner for no gain. So is a channel whose state is in doubt, since each block of waiting is a chance that the peer confirms it.
+
+The scenes of `pinnedcoins_test.go` count on a close that has only 18 blocks, and on a hub that admits more than it covers. Their payments went from 150,000 to 100,000 sat, and their payers are now named peers. With the larger payments, reserve-2's own scene no longer lost.
+
+## What is left
+
+Named peers and windowed forwards are never refused, a spike can pass 100 sat/vB, and a pinned close bids more than the estimate. `TestOpenBugClosesThatBeginInASpikeUseUpASmallReserve` still loses a named peer's payment.
+The rule counts money and not coins, so batch-1's 483 timeouts still depend on the wallet splitting a coin in time.
+Strangers can fill the cover by locking up as much of their own money. That hinders only other strangers with no window.
+
+## Tests
+
+They are in `internal/channel/closefees_test.go`, and each fails with its rule removed. The simulator's rules are in `plainhtlcs.go`. Without the cover, 6 of 40 seeds of `thieving-peers` fail. Without the early close 1 of 30 does, since most thieves close first.
