@@ -18,13 +18,13 @@ func openInPlace(t testing.TB, fs vfs.FS, dir string, segmentBytes int64) *Log {
 }
 
 func TestPowerCutAnywhereWithoutASpare(t *testing.T) {
-	random := rand.New(rand.NewPCG(7, 8))
+	random, cuts := rand.New(rand.NewPCG(7, 8)), rand.New(rand.NewPCG(7, 8))
 	disk := vfs.NewCrashableMem()
 	var all []string
 	confirmed := 0
 	fs := errorfs.Wrap(disk, errorfs.InjectorFunc(func(errorfs.Op) error {
 		for _, percent := range []int{0, 50, 100} {
-			_, records, err := reopen(disk.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: percent, RNG: random}), 1<<20)
+			_, records, err := reopen(disk.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: percent, RNG: cuts}), 1<<20)
 			require.NoError(t, err)
 			require.GreaterOrEqual(t, len(records), confirmed)
 			for i, record := range records {

@@ -157,13 +157,13 @@ func TestFailureIsFinal(t *testing.T) {
 
 // The power is cut before every operation on the disk, those of recovery and trimming included.
 func TestPowerCutAnywhere(t *testing.T) {
-	random := rand.New(rand.NewPCG(1, 2))
+	random, cuts := rand.New(rand.NewPCG(1, 2)), rand.New(rand.NewPCG(1, 2))
 	disk := vfs.NewCrashableMem()
 	var all []string
 	kept, confirmed := 0, 0
 	fs := errorfs.Wrap(disk, errorfs.InjectorFunc(func(errorfs.Op) error {
 		for _, percent := range []int{0, 50, 100} {
-			_, records, err := reopen(disk.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: percent, RNG: random}), 1<<20)
+			_, records, err := reopen(disk.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: percent, RNG: cuts}), 1<<20)
 			require.NoError(t, err)
 			require.Subset(t, records, all[kept:confirmed])
 			require.Subset(t, all, records)

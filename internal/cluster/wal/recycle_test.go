@@ -123,13 +123,14 @@ func TestDamageToARecycledSegmentIsRefused(t *testing.T) {
 
 // The power is cut before every operation on the disk, while segments are retired and written over.
 func TestPowerCutAnywhereWhileRecycling(t *testing.T) {
-	random := rand.New(rand.NewPCG(3, 4))
+	// CrashClone draws in the order of a map, so the records have a generator of their own.
+	random, cuts := rand.New(rand.NewPCG(3, 4)), rand.New(rand.NewPCG(3, 4))
 	disk := vfs.NewCrashableMem()
 	var all []string
 	kept, confirmed, inPlace := 0, 0, 0
 	fs := errorfs.Wrap(disk, errorfs.InjectorFunc(func(errorfs.Op) error {
 		for _, percent := range []int{0, 50, 100} {
-			_, records, err := reopen(disk.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: percent, RNG: random}), 1<<20)
+			_, records, err := reopen(disk.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: percent, RNG: cuts}), 1<<20)
 			require.NoError(t, err)
 			require.Subset(t, records, all[kept:confirmed])
 			if len(records) > 0 {
