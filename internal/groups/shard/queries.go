@@ -23,6 +23,8 @@ type queries struct {
 	// doubts says why the balance may be incomplete.
 	doubts    func() op.Doubts
 	buyerDuty func() string
+	// awaited is liquidity.Buyer.Awaited.
+	awaited func() ln.Msat
 }
 
 func (s *queries) start(r *service.Registry) {
@@ -37,7 +39,7 @@ func (s *queries) start(r *service.Registry) {
 }
 
 func (s *queries) totals(*op.GetTotals) *op.Totals {
-	totals := &op.Totals{Doubts: s.doubts(), Stale: s.blocks.Stale()}
+	totals := &op.Totals{Doubts: s.doubts(), Stale: s.blocks.Stale(), PendingIn: s.awaited().Sat()}
 	totals.Add(new(s.pager.evicted.Totals()))
 	for e := range warmed(s.table.From(0)) {
 		if e.Listed() {

@@ -74,8 +74,11 @@ func (s *shard) makeServices() {
 		swapIns:    swapIns{host: h, policy: s.htlcSwitch.Invoices.Receiving},
 		tower:      towerClient{host: h},
 		support:    support{host: h, parking: &s.parking},
-		queries:    queries{host: h, doubts: recovery.Doubts, towerDuty: s.tower.duty, buyerDuty: func() string { return s.buyer.Duty() }, strangers: &s.strangers},
-		market:     market{host: h, recovery: recovery, repayments: &s.repayments, liveness: &s.liveness, shortfalls: &s.shortfalls, strangers: &s.strangers},
+		queries: queries{
+			host: h, doubts: recovery.Doubts, towerDuty: s.tower.duty, strangers: &s.strangers,
+			buyerDuty: func() string { return s.buyer.Duty() }, awaited: func() ln.Msat { return s.buyer.Awaited() },
+		},
+		market: market{host: h, recovery: recovery, repayments: &s.repayments, liveness: &s.liveness, shortfalls: &s.shortfalls, strangers: &s.strangers},
 	}
 	s.sender = sender{gate: s.env, writing: func(r *remote) {
 		s.admitter.review(r)

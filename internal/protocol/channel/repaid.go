@@ -1,6 +1,8 @@
 package channel
 
 import (
+	"slices"
+
 	"harborlane.example/spliced/internal/base/ln"
 	"harborlane.example/spliced/internal/bolt/lnwire"
 	"harborlane.example/spliced/internal/chain"
@@ -52,6 +54,11 @@ func (o *opening) repaidReceipts() (sum ln.Msat) {
 		}
 	}
 	return sum
+}
+
+// ShowsRepayment reports whether the channel's balance counts a payment that its invoice still lacks.
+func (o *opening) ShowsRepayment(hash ln.Hash) bool {
+	return !o.Unproven() && !o.c.Gone() && slices.ContainsFunc(o.Repays, func(part lnwire.Repayment) bool { return part.Hash == hash })
 }
 
 // noteRepaid follows findFunding.

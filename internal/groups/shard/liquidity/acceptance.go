@@ -219,6 +219,21 @@ func (s *Buyer) ShowNotes(hub ln.NodeID, conn *channel.Conn) {
 	}
 }
 
+// Awaited is what hubs have collected for our open channels, and no channel shows yet, such as a push that waits for an earlier splice.
+func (s *Buyer) Awaited() (sum ln.Msat) {
+	if s.acceptor == nil {
+		return 0
+	}
+	for _, a := range s.acceptor.accepted {
+		shows := func(e *channel.Channel) bool { return e.Splicer.ShowsPush(a.Hash) || e.Opening.ShowsRepayment(a.Hash) }
+		if a.Note != nil && !a.Note.IsReceipt() && s.acceptor.isOpen(a) && !slices.ContainsFunc(s.peers.ChannelsOf(a.Peer), shows) {
+			lacks, _ := s.acceptor.invoices.Lacks(a.Hash)
+			sum += lacks
+		}
+	}
+	return sum
+}
+
 // fundingOf returns the funding that an acceptance's note should name, or zero.
 func (s *acceptor) fundingOf(a *acceptance) wire.OutPoint {
 	for _, e := range s.peers.ChannelsOf(a.Peer) {

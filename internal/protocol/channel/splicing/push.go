@@ -197,6 +197,12 @@ func (r *request) handOverPush(v *op.Splice) {
 	}
 }
 
+// ShowsPush reports whether the channel's view has a payment's push as pending.
+func (sp *Splicer) ShowsPush(hash ln.Hash) bool {
+	k, _ := sp.likeliest()
+	return k != nil && k.Push.Hash == hash
+}
+
 // notePushLocked pays the invoice whose money a candidate has brought us.
 func (sp *Splicer) notePushLocked(k *Candidate) {
 	if gained := sp.pushedToUs(k.Push); gained > 0 {
