@@ -65,13 +65,14 @@ func TestTheClientNoticesWhatIsWrongWithItsServer(t *testing.T) {
 			t.Parallel()
 			r := newRig(t, 1)
 			f, old := chaintest.NewFaulty(t, r.url), r.Tip()
-			c := dial(t, chain.Config{URL: f.URL})
 			if test.fault.Syncing {
-				// It falls behind first, or a poll could find it syncing with no block missing, which has another reason.
+				// It falls behind before the first poll, or one could find it syncing with no block missing, which has another reason.
 				test.fault.StuckAt = old
 				f.Set(chaintest.Fault{StuckAt: old})
 				r.mine(10)
 			}
+			c := dial(t, chain.Config{URL: f.URL})
+			require.Equal(t, old, c.Tip())
 			f.Set(test.fault)
 			r.mine(10)
 			wait := c.Lookout().Await(old.Height + 1)
