@@ -5,18 +5,15 @@ import (
 	"cmp"
 	"crypto/sha256"
 	"log/slog"
-	"slices"
 	"sync/atomic"
 	"time"
 
 	"github.com/btcsuite/btcd/chaincfg/v2"
-	"github.com/btcsuite/btcd/chainhash/v2"
 	"github.com/btcsuite/btcd/wire/v2"
 
 	"harborlane.example/spliced/internal/base/ln"
 	"harborlane.example/spliced/internal/bolt/keys"
 	"harborlane.example/spliced/internal/bolt/lnwire"
-	"harborlane.example/spliced/internal/bolt/lsps"
 	"harborlane.example/spliced/internal/chain"
 	"harborlane.example/spliced/internal/contract/group"
 	"harborlane.example/spliced/internal/contract/group/grouptest"
@@ -26,81 +23,11 @@ import (
 	"harborlane.example/spliced/internal/groups/shard/admission"
 	"harborlane.example/spliced/internal/lab/owngossip"
 	"harborlane.example/spliced/internal/money/recovery"
-	"harborlane.example/spliced/internal/money/risk"
-	"harborlane.example/spliced/internal/money/treasury"
-	"harborlane.example/spliced/internal/network/named"
 	"harborlane.example/spliced/internal/protocol/channel"
-	"harborlane.example/spliced/internal/protocol/settlement"
 )
 
 // Policy is what every node charges to forward.
 var Policy = ln.Policy{BaseFee: 1000, FeePPM: 100, ExpiryDelta: 80}
-
-// Options describe a node. The zero value is a phone.
-type Options struct {
-	Shards int
-	// Hub makes it coordinate settlements.
-	Hub         bool
-	SettleEvery time.Duration
-	SettleWait  time.Duration
-	MaxMembers  int
-	HoldFor     time.Duration
-	Fees        settlement.Fees
-	Accept      channel.Acceptance
-	Sell        *lsps.Terms
-	Strangers   risk.Strangers
-	Named       named.Peers
-	// Trampoline is a hub's price for a relay.
-	Trampoline ln.Policy
-	// Alone makes it a node of one machine, which doubts its disk after a restart.
-	Alone         bool
-	AnchorReserve ln.Sat
-	Pool          int
-	// Light gives it blocks with only the transactions that it asks for.
-	Light bool
-	// Watchful has it judge its chain server, and ask its peers where the chain is.
-	Watchful  bool
-	Deadlines shard.Deadlines
-	// PhoneClaim, AlwaysOn and NoForwards are as in shard.Config.
-	PhoneClaim uint32
-	AlwaysOn   bool
-	NoForwards bool
-	// RenewAfter and CloseAfter are as in shard.Config.
-	RenewAfter, CloseAfter uint64
-	// Treasury is as in shard.Config.
-	Treasury treasury.Rules
-	// EvictAfter is as in shard.Config, except that the default is shard.EvictAtOnce unless EvictsAsShipped.
-	EvictAfter      time.Duration
-	EvictsAsShipped bool
-	// Crowded has it act as a machine with very many payments.
-	Crowded bool
-	// InFlight, if set, has it act as an overloaded machine with that limit on payments in flight.
-	InFlight int
-	// KeysByPeer gives its channels the payment keys of format 4.
-	KeysByPeer bool
-	// OldIDs gives its channels and orders the ids of format 6, until Upgrade.
-	OldIDs bool
-	// Roomy has it open channels as an earlier release did, which let a peer that takes no allowance have 483 HTLCs.
-	Roomy bool
-	// Tower is its watchtower, if it has one.
-	Tower *Tower
-	// Features is what its peers see in init. The default is all that the node offers.
-	Features lnwire.Features
-}
-
-// Standard returns the features of a node that splices, but lacks our extension.
-func Standard() lnwire.Features {
-	return lnwire.Features(nil).Offer(lnwire.DataLossProtect, lnwire.VarOnion, lnwire.StaticRemoteKey, lnwire.PaymentSecret,
-		lnwire.ChannelType, lnwire.LargeChannels, lnwire.Anchors, lnwire.AnySegwit, lnwire.Quiesce, lnwire.ScidAlias, lnwire.Splice)
-}
-
-// Released returns the features of a node from before prepaid transactions.
-func Released() lnwire.Features {
-	return Standard().Offer(lnwire.BasicMPP, lnwire.Keysend, lnwire.Settlements)
-}
-
-// Plain returns the features of a node that lacks only the claim window.
-func Plain() lnwire.Features { return lnwire.Offered().Without(lnwire.ClaimWindow) }
 
 // Node is a control group and its shards.
 type Node struct {
@@ -353,155 +280,4 @@ func (n *Node) Channels() (channels []op.Channel) {
 		channels = append(channels, n.Groups[owner].Ask(&op.ListChannels{}).(*op.Channels).Channels...)
 	}
 	return channels
-}
-
-// onDisk asks a copy of a shard that has only its committed records, and sees no chain.
-func (n *Node) onDisk(g *grouptest.Group) *grouptest.Group {
-	cfg := n.shard
-	cfg.Prefer, cfg.Learn, cfg.Recall, cfg.Routes = nil, nil, nil, nil
-	cfg.Observer, cfg.Log, cfg.Chain = nil, nil, &view{Source: n.view.Source, node: &Node{Mute: true}, blindAt: &chain.Cursor{}}
-	return grouptest.New(0).NewNode().Add(g.Env().Self(), func(env group.Env) group.App {
-		for _, key := range g.Keys("") {
-			env.Put([]byte(key), g.Committed(key))
-		}
-		return shard.Start(cfg)(env)
-	})
-}
-
-// checkSaved finds a change that a channel has made and not stored.
-func (n *Node) checkSaved(c *channel.Channel) {
-	if n.world.T.Failed() {
-		return
-	}
-	if err := c.CompareWithStore(); err != nil {
-		n.world.T.Errorf("%s: %v", n.Name, err)
-	}
-	n.checkBurns(c)
-	if n.OnSave != nil {
-		n.OnSave(c)
-	}
-	if n.world.roomy && c.Opening.Unfunded() && c.Stored() && c.Local.MaxHTLCs < 483 {
-		c.Local.MaxHTLCs, c.Remote.MaxHTLCs, c.Fees.Allowed = 483, 483, 0
-	}
-}
-
-// checkSkipped finds a block that a channel was not given, and needed.
-func (n *Node) checkSkipped(c *channel.Channel, b *chain.Block) {
-	n.Skipped++
-	if err := channel.CheckSkipped(c, b); err != nil && !n.world.T.Failed() {
-		n.world.T.Errorf("%s: %v", n.Name, err)
-	}
-}
-
-// checkLeaving holds the node to its promise on input signatures.
-func (n *Node) checkLeaving(to *Node, message lnwire.Message) {
-	m, ok := message.(*lnwire.TxSignatures)
-	if !ok {
-		return
-	}
-	disk := n.onDisk(n.ShardOf(to.ID[:]))
-	defer disk.Stop()
-	for _, c := range disk.Ask(&op.ListChannels{ID: m.ID}).(*op.Channels).Channels {
-		held, ok := disk.Ask(&op.ReadCommitments{Channel: c.Alias}).(*op.Commitments)
-		if ok && slices.ContainsFunc(held.Commitments, func(k op.Commitment) bool { return k.Funding.Hash == m.TxID }) {
-			return
-		}
-	}
-	n.world.T.Errorf("%s sent input signatures for %v with no commitment for it on disk", n.Name, m.TxID)
-}
-
-// view is the chain as one node sees it.
-type view struct {
-	chain.Source
-	node    *Node
-	blindAt *chain.Cursor
-	held    []func()
-	lookout *chain.Lookout
-	server  Server
-	lags    bool
-}
-
-// Unsync keeps new blocks, and the answers to look-ups, from the node until See.
-func (n *Node) Unsync() { n.view.blindAt = new(n.view.Tip()) }
-
-// Lag is ChainUnsynced with a server that is some blocks behind, and answers look-ups. Lookups must make those old.
-func (n *Node) Lag(blocks int32) {
-	n.view.blindAt, n.view.lags = new(n.world.Chain.Block(n.view.Tip().Height-blocks).Cursor), true
-}
-
-// See ends ChainUnsynced.
-func (n *Node) See() {
-	held := n.view.held
-	n.view.blindAt, n.view.held, n.view.lags = nil, nil, false
-	for _, deliver := range held {
-		deliver()
-	}
-}
-
-func (v *view) whenSeeing(deliver func()) {
-	if v.blindAt == nil {
-		deliver()
-	} else {
-		v.held = append(v.held, func() { v.whenSeeing(deliver) })
-	}
-}
-
-func (v *view) Tip() chain.Cursor {
-	if v.blindAt != nil && !v.is(Pruned) {
-		return *v.blindAt
-	}
-	return v.Source.Tip()
-}
-
-func (v *view) Next(after chain.Cursor, deliver func(*chain.Block)) {
-	if v.node.Stranger && after.Hash != (chainhash.Hash{}) && v.node.world.Chain.Block(after.Height).Hash != after.Hash {
-		after = chain.Cursor{Height: after.Height - (chain.FinalDepth - 1)}
-	}
-	v.Source.Next(after, func(b *chain.Block) { v.pass(b, deliver) })
-}
-
-func (v *view) pass(b *chain.Block, deliver func(*chain.Block)) {
-	if v.blindAt == nil || b.Height <= v.blindAt.Height {
-		deliver(b) // a restarted group catches up with what the node had seen
-	} else {
-		v.held = append(v.held, func() { v.pass(b, deliver) })
-	}
-}
-
-func (v *view) Outputs(outpoints []wire.OutPoint, done func([]chain.Output)) {
-	answer := done
-	if pass := v.node.Lookups; pass != nil {
-		answer = func(outputs []chain.Output) { pass(outputs, done) }
-	}
-	if v.blindAt != nil && v.lags {
-		v.Source.Outputs(outpoints, answer)
-		return
-	}
-	v.whenSeeing(func() { v.Source.Outputs(outpoints, answer) })
-}
-
-func (v *view) Mempool(outpoints []wire.OutPoint, done func([]*wire.MsgTx)) {
-	if v.node.EmptyMempool {
-		outpoints = nil
-	}
-	if !v.node.NoMempool {
-		shown := v.node.ShownUnmined
-		v.whenSeeing(func() { v.Source.Mempool(outpoints, func(txs []*wire.MsgTx) { done(append(txs, shown...)) }) })
-	}
-}
-
-func (v *view) Broadcast(tx *wire.MsgTx, done func(error)) {
-	v.node.Broadcast = append(v.node.Broadcast, tx)
-	if !v.node.Mute {
-		v.Source.Broadcast(tx, done)
-	} else if done != nil {
-		done(nil)
-	}
-}
-
-func (o Options) evictAfter() time.Duration {
-	if o.EvictsAsShipped {
-		return 0
-	}
-	return cmp.Or(o.EvictAfter, shard.EvictAtOnce)
 }
