@@ -3,6 +3,8 @@
 One file for each design decision: the problem, what was tried, the numbers, and what we got wrong. It is history, and is
 not kept current; [the manual](../README.md#manual) is.
 
+The work between 0.5.0 (fe792340) and 08fd08e5 is one commit in this repository. Entries from that span name the commits as they were when measured, and those cannot be checked out.
+
 | Topic | Files |
 | --- | --- |
 | Start here | [What we measure](main-job.md), [the baseline commit](baseline.md), [what found the bugs](what-found-the-bugs.md), [what the fixes cost](cost-of-the-fixes.md), [comparing releases](release-comparisons.md), [earlier figures](earlier-figures.md) |
