@@ -62,9 +62,11 @@ func Open(cfg Config) (*Service, error) {
 	if err != nil {
 		return nil, err
 	}
-	db, err := pebble.Open(dir.State, &pebble.Options{
+	options := &pebble.Options{
 		FS: cfg.FS, WALDir: dir.Log, FormatMajorVersion: pebble.FormatTableFormatV6, CacheSize: cacheSize, Logger: quietLogger{pebble.DefaultLogger},
-	})
+	}
+	options.Unsafe.AllowMissingWALDirs = true // The log moves with the directory, and pebble would insist on its former path.
+	db, err := pebble.Open(dir.State, options)
 	if err != nil {
 		return nil, errors.Join(fmt.Errorf("opening %s: %w", cfg.Dir, err), dir.Close())
 	}

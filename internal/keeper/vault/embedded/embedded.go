@@ -41,6 +41,8 @@ func Open(files vfs.FS, path string, witnessed uint64, log *slog.Logger) (*Store
 	}
 	options := &pebble.Options{FS: files, WALDir: dir.Log, FormatMajorVersion: pebble.FormatTableFormatV6, Logger: quietLogger{pebble.DefaultLogger}}
 	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone }) // The entries are encrypted.
+	// The log moves with the directory, and pebble would insist on its former path.
+	options.Unsafe.AllowMissingWALDirs = true
 	db, err := pebble.Open(dir.State, options)
 	if err != nil {
 		return nil, errors.Join(fmt.Errorf("opening %s: %w", path, err), dir.Close())
