@@ -81,7 +81,10 @@ func TestASleepingPhoneWithNoChannelIsPaidAtItsAddress(t *testing.T) {
 	// An invoice for a week, with no amount, is paid more than the channel has room for while that is still unconfirmed.
 	made, err := p.CreateInvoice(ctx, &pb.CreateInvoiceRequest{ExpirySeconds: 7 * 86_400})
 	require.NoError(t, err)
-	require.EqualValues(t, 7*86_400, made.Invoice.ExpiresAt.Seconds-made.Invoice.CreatedAt.Seconds)
+	written, err := p.DecodeInvoice(ctx, &pb.DecodeInvoiceRequest{Invoice: made.Invoice.Text}) // The record is dated a moment after the text.
+	require.NoError(t, err)
+	require.EqualValues(t, 7*86_400, written.ExpiresAt.Seconds-written.CreatedAt.Seconds)
+	require.Equal(t, written.ExpiresAt.Seconds, made.Invoice.ExpiresAt.Seconds)
 	hub.Text("pay", made.Invoice.Text, "240000sat")
 	w.Until("it has been spliced in", func() bool {
 		w.Mine(1, hub)
