@@ -23,6 +23,8 @@ type machine struct {
 	received chan []byte
 	// Raising outages silences every connection that has been dialled so far.
 	outages atomic.Int32
+	// redialled says that a connection has been made since an outage.
+	redialled atomic.Bool
 }
 
 type silenced struct {
@@ -56,7 +58,9 @@ func pairWith(t testing.TB, adjust func(*Config)) (machines [2]*machine) {
 			Self: i, Machines: addrs, Secret: [32]byte{1}, Listener: listeners[i], Log: slog.New(slog.DiscardHandler),
 			Dial: func(ctx context.Context, addr string) (net.Conn, error) {
 				conn, err := new(net.Dialer).DialContext(ctx, "tcp", addr)
-				return silenced{conn, m, m.outages.Load()}, err
+				born := m.outages.Load()
+				m.redialled.Store(born > 0 && err == nil)
+				return silenced{conn, m, born}, err
 			},
 			Receive: func(from int, message []byte) { m.received <- append(message, byte(from)) },
 		}
@@ -167,7 +171,8 @@ func TestSilentLinkIsDialledAgain(t *testing.T) {
 	t.Parallel()
 	m := pair(t)[0]
 	m.outages.Add(1)
-	require.Eventually(t, func() bool { return !m.Connected(1) }, time.Minute, time.Millisecond)
+	// The link is down too briefly for a poll to be sure of seeing it, but it is dialled only while it is.
+	require.Eventually(t, m.redialled.Load, time.Minute, time.Millisecond)
 	require.Eventually(t, func() bool { return m.Connected(1) }, time.Minute, time.Millisecond)
 }
 
