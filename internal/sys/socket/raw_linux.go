@@ -59,6 +59,12 @@ func rawTCPInfo(fd int, info *unix.TCPInfo) error {
 	return errorOf(errno)
 }
 
+func rawReadable(fd int) bool {
+	asked, now := unix.PollFd{Fd: int32(fd), Events: unix.POLLIN}, unix.Timespec{}
+	_, _, errno := unix.RawSyscall6(unix.SYS_PPOLL, uintptr(unsafe.Pointer(&asked)), 1, uintptr(unsafe.Pointer(&now)), 0, 0, 0)
+	return errno == 0 && asked.Revents&unix.POLLIN != 0
+}
+
 func rawCloseWrite(fd int) error {
 	_, _, errno := unix.RawSyscall(unix.SYS_SHUTDOWN, uintptr(fd), unix.SHUT_WR, 0)
 	return errorOf(errno)

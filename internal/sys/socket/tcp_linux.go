@@ -106,7 +106,14 @@ func (t *tcp) Receive(p []byte) (n int, more bool, err error) {
 	if n, err = t.transfer("read", unix.SYS_RECVFROM, p, 0); n == 0 && err == nil {
 		err = io.EOF
 	}
-	return max(n, 0), n == len(p) || n > 0 && t.drain.Load(), err
+	return max(n, 0), n == len(p) || t.drain.Load() && (n > 0 || n < 0 && t.hasInput()), err
+}
+
+// hasInput checks a read that found nothing. At an urgent mark, Linux says that too if the thread has a signal pending.
+func (t *tcp) hasInput() bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.fd >= 0 && rawReadable(t.fd)
 }
 
 func (t *tcp) Send(p []byte) (int, error) {
