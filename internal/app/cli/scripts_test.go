@@ -14,6 +14,7 @@ import (
 	"connectrpc.com/connect"
 	"github.com/stretchr/testify/require"
 
+	"harborlane.example/spliced/internal/lab/proc"
 	pb "harborlane.example/spliced/proto/spliced/v1"
 	"harborlane.example/spliced/proto/spliced/v1/splicedv1connect"
 )
@@ -151,10 +152,11 @@ func TestAStrangersTextIsNoFlagThatHarms(t *testing.T) {
 
 func TestAKeyThatCannotBeAskedAboutHasNoAnswer(t *testing.T) {
 	flags := serveNode(t, lateNode{})
-	gone := httptest.NewServer(nil)
-	gone.Close()
+	gone, err := proc.ReservePort() // A port that is merely closed may be given to another process.
+	require.NoError(t, err)
+	defer gone.Close()
 	var said bytes.Buffer
-	status := Main(t.Context(), []string{"--dir", flags[1], "--url", gone.URL, "--json", "withdraw", "address", "5000sat", "--key", "k"}, io.Discard, &said)
+	status := Main(t.Context(), []string{"--dir", flags[1], "--url", "http://" + gone.Addr, "--json", "withdraw", "address", "5000sat", "--key", "k"}, io.Discard, &said)
 	require.Equal(t, exitRetry, status)
 	require.Contains(t, said.String(), `"no_answer"`)
 }
