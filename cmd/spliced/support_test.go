@@ -7,6 +7,7 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -164,6 +165,30 @@ func TestTheHistoryOutlivesTheReplacementOfEveryDisk(t *testing.T) {
 		}
 		require.ElementsMatch(t, paid, forwardedHashes(v.completeForwards(v.hub, "--status", "settled")))
 	}
+
+	// So small a history may be copied before anything else has settled. It cannot be while the others' files are hidden.
+	v.hub.Stop(syscall.SIGTERM)
+	require.NoError(t, os.RemoveAll(filepath.Join(v.hub.Dir, "forwards")))
+	files, err := filepath.Glob(filepath.Join(filepath.Dir(v.hub.Dir), "*", "forwards", "*.log1"))
+	require.NoError(t, err)
+	require.NotEmpty(t, files)
+	for _, file := range files {
+		require.NoError(t, os.Rename(file, file+".hidden"))
+	}
+	clitest.Start(v.hub)
+	waitsOrNeedsNone := func() bool {
+		if why := clitest.Answer[pb.GetClusterResponse](v.hub, "cluster", "status").Unsettled; why != "" {
+			return strings.Contains(why, "has yet to copy the history of forwards")
+		}
+		return len(clitest.Answer[pb.ListForwardsResponse](v.hub, "forwards").Gaps) == 0
+	}
+	for deadline := time.Now().Add(3 * time.Minute); !waitsOrNeedsNone(); time.Sleep(200 * time.Millisecond) {
+		require.False(t, time.Now().After(deadline), "the cluster never waited for the history")
+	}
+	for _, file := range files {
+		require.NoError(t, os.Rename(file+".hidden", file))
+	}
+	require.ElementsMatch(t, paid, forwardedHashes(v.completeForwards(v.hub, "--status", "settled")))
 }
 
 func TestTheHistoryOutlivesTheDrainOfEveryMachine(t *testing.T) {

@@ -23,18 +23,20 @@ func TestADeviceRefillsAVaultThatHasGoneBackToAnyOfItsAncestors(t *testing.T) {
 	b := newBench(t, 1)
 	old := b.enrolled()
 	before := b.vault.Backup()
-	old.emit(nil)
+	old.groups[shard].Submit(func(env group.Env) { env.Put([]byte("lost"), []byte{1}) }) // No later record writes it again.
 	old.rest()
 	b.restore()
 	last, _ := b.restore()
 	last.rest()
 	b.vault.Restore(before, true)
 	for _, d := range []*device{last, old} {
-		d.emit(nil)
+		left := d.emit(nil)
 		d.rest()
+		require.Equal(t, d == last, *left)
 	}
 	require.Equal(t, Attached, last.now().State)
 	require.Equal(t, Superseded, old.now().State)
+	require.Contains(t, rowsOf(b.mustRead().Rows(shard)), "lost")
 	require.Equal(t, rowsOf(last.groups[shard].Env()), rowsOf(b.mustRead().Rows(shard)))
 }
 

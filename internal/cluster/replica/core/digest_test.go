@@ -79,20 +79,28 @@ func TestAnOutvotedReplicaKeepsItsRows(t *testing.T) {
 	}
 }
 
+// An override on its machine and on one other ends the wait, so the third is needed only if its machine comes last.
 func TestTheOperatorCanSideWithAnOutvotedReplica(t *testing.T) {
-	w, m := outvoted(t)
-	w.machines[0].restartEmpty()
-	w.machines[1].restartEmpty()
-	w.run(5*time.Second, nil)
-	for _, each := range w.machines {
-		each.life.Resume(core.Do(func(c *core.Core) { require.True(t, c.Override(w.groups[0].id)) }))
-		w.run(3*time.Second, nil)
+	for name, order := range map[string][]int{"on its machine first": {2, 0}, "on its machine last": {0, 1, 2}} {
+		t.Run(name, func(t *testing.T) {
+			w, m := outvoted(t)
+			w.machines[0].restartEmpty()
+			w.machines[1].restartEmpty()
+			w.run(5*time.Second, nil)
+			for _, i := range order {
+				w.machines[i].life.Resume(core.Do(func(c *core.Core) { require.True(t, c.Override(w.groups[0].id)) }))
+				w.run(3*time.Second, nil)
+			}
+			require.True(t, w.run(time.Minute, w.whole))
+			w.put(0)
+			m.restartOn(m.copyDisk())
+			require.True(t, w.run(time.Minute, w.whole))
+			require.False(t, m.status().Damaged)
+			for _, each := range w.machines {
+				require.True(t, each.hasOddRow(), "machine %d", each.number)
+			}
+		})
 	}
-	require.True(t, w.run(time.Minute, w.whole))
-	w.put(0)
-	m.restartOn(m.copyDisk())
-	require.True(t, w.run(time.Minute, w.whole))
-	require.True(t, w.machines[0].hasOddRow())
 }
 
 func TestAnOverrideForAnAbsentMachineLeavesAVerdictStanding(t *testing.T) {
