@@ -956,3 +956,19 @@ A model that wrote none of them read each change that removes a line or adds an 
 | The storm of `replica/core` | It waits for a backfill before it spoils another disk, as the manual tells an operator to |
 | `TestTheOldestGoAtEachLimit` | Rightly lost the case of a low disk, which was thub-2 |
 | The pair of `commitments` | It stores onions under an older kind of origin, so it no longer meets an own payment that is loaded without one. The simulator does |
+
+## The last changed tests before 0.6.0
+
+A model that wrote none of them read these on 08fd08e5, and broke the product on purpose to see what each notices. **Two missed the fault that they are for, and now fail with it.** The product passed every added assertion, and was not changed.
+
+| Test | Verdict | The faults that were put in |
+| --- | --- | --- |
+| The lab's hub dials its routing peers | **Easier than in 0.5.0,** since either end can now restore the link, but it is the set-up that the manual asks for. The audit, the limits and the link's delay are the same. No lab run has a routing peer that alone dials any more, and a run would pass if the hub never dialled. A link that the hub dials is left out of the result's `connections` | With the addresses taken away again, `outside.toml` passed its one run. So there the change hides nothing. `million-zones.toml` was not run, and its times hold only for a hub that has the addresses |
+| `TestADeviceRefillsAVaultThatHasGoneBackToAnyOfItsAncestors` | **Too loose.** The successor's next write replaced the only row that the vault had lost, so no refill was needed. It now loses a row that is not written again, and requires that only the successor's effect leaves | It passed with no refill, which two other tests noticed, and now fails. It fails if a claim knows only its parent |
+| `TestASuccessorOverwritesNothingThatWasConfirmedAfterARollback` | As strict as the rule of rollback-2. With the test above, it rightly replaces one that required the overwriting | It fails without the bound on inherited records |
+| `TestTheSecondHeirSucceedsIfItsLogIsLongerAndPassesTheGroupOn` | As strict as 0.5.0's. It no longer sees the second heir lead, but requires exactly two elections, one load and a write that succeeds | It fails if a shorter log can win a vote |
+| `TestTheHistoryOutlivesTheReplacementOfEveryDisk` | Nearer to the manual than 0.5.0's, since it waits only for `cluster status --wait`. **But it passed without the fix of tclus-1,** because the small copy won the race in both rounds. A third scene now hides the other machines' files, so that no copy can, and requires that the cluster is unsettled | It fails if one machine never copies. Without the fix it passed its one run on a shared core, and now fails |
+| `TestTheOperatorCanSideWithAnOutvotedReplica` | New since 0.5.0. It overrode in another order than the manual's, and read one machine's rows. It now has both orders, and reads all three | It fails if the verdict is not cleared, and its neighbour fails if any override clears it. Both pass without the poll that `overruleVerdict` starts |
+| The simulator's `countsOnPrepaid` | **Looser than 0.5.0's, and rightly so,** since the node has always closed a phone with no reserve on this ground, whatever its wallet holds. It is still looser than the manual for a channel that holds a lease, and, as in 0.5.0, for an empty wallet on a channel that prepays nothing. It is unchanged | A node that ignores the lease passed the tests of `risk` and `deadlines`, and 62 of the channel's on fees and phones with no coin. `TestALeaseSparesAChannelTheCloseAheadOfARise` now fails with that. The simulator was not run |
+
+No second model has read these additions.

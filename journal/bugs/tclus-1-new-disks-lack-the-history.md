@@ -5,3 +5,5 @@
 `GetCluster` now asks every archive what it covers, and is unsettled while a machine lacks a span of its shards that another has (`node/archivegaps.go`). The test now waits only as the manual says. That alone still passed without the fix, since joining took longer than its small copy, so it also empties only the archives.
 
 A flag in each machine's report would need no call, but needs a new field, and is wrong between a machine's gaining a replica and its next look. Only the gaps before a machine's newest span count, since a follower under load always lacks the newest batch.
+
+A second reader found that the test could still pass without the fix. It now also hides the other machines' files, so that the copy cannot finish first ([the reading](../test-changes.md#the-last-changed-tests-before-060)).
