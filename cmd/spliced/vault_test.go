@@ -110,6 +110,9 @@ func TestASealedWalletIsRestoredWithItsChannelAndAPendingSplice(t *testing.T) {
 	v.pay(v.hub, v.alice)
 	unpaid := invoiceOf(v.alice, "7000sat")
 	v.alice.Text("splice", "out", v.channel, "50000sat")
+	v.Until("the hub has the request", func() bool {
+		return clitest.Answer[pb.ListSettlementsResponse](v.hub, "settlement", "list").Waiting == 1
+	})
 	v.hub.Text("settlement", "run")
 	v.alice.LastSplice(pb.SpliceStatus_SPLICE_STATUS_PENDING)
 	v.Until("the splice is out", func() bool { return len(v.Mempool()) == 1 })
