@@ -217,6 +217,19 @@ func TestTheHistoryOutlivesTheDrainOfEveryMachine(t *testing.T) {
 	require.Equal(t, []string{paid}, forwardedHashes(v.completeForwards(heir, "--status", "settled")))
 }
 
+func TestAMachineThatKeepsNoHistoryHoldsUpNeitherAWaitNorItsDrain(t *testing.T) {
+	t.Parallel()
+	w := clitest.NewWorld(t)
+	hub := w.InitNode("hub", 4, "--hub", "--shards", "2", "--replicas", "3", "--listen", clitest.FreeAddrs(4))
+	hub[3].Edit("spliced.toml", "keep_days = 30", "keep_days = 0")
+	clitest.Start(hub...)
+	for _, m := range hub {
+		m.Text("cluster", "status", "--wait", "--timeout", "3m")
+	}
+	w.Until("the drain is accepted", func() bool { return hub[0].Try("cluster", "drain", "3").Status == 0 })
+	hub[0].Text("cluster", "status", "--wait", "--timeout", "3m")
+}
+
 func TestTheTreasuryTopsUpAndReclaims(t *testing.T) {
 	t.Parallel()
 	v := newVillage(t)

@@ -7,3 +7,9 @@
 A flag in each machine's report would need no call, but needs a new field, and is wrong between a machine's gaining a replica and its next look. Only the gaps before a machine's newest span count, since a follower under load always lacks the newest batch.
 
 A second reader found that the test could still pass without the fix. It now also hides the other machines' files, so that the copy cannot finish first ([the reading](../test-changes.md#the-last-changed-tests-before-060)).
+
+## trecord-1: any error passed for "no history"
+
+A machine with `history.keep_days = 0` hung up on the question, so the check excused every machine whose connection failed. A tester reset one connection, and `--wait` returned with none of 835,098 bytes copied, on 3 disks of 3. The wait for a drained machine had the same hole, after ten tries.
+
+Such a machine now answers that it keeps no history, and nothing else excuses one. A machine of 0.5.0 cannot give that answer. So amid a rolling upgrade, a hub in which only some machines keep a history waits until those others are upgraded.

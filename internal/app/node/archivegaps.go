@@ -9,6 +9,7 @@ import (
 	"slices"
 	"time"
 
+	"harborlane.example/spliced/internal/base/format"
 	"harborlane.example/spliced/internal/contract/group"
 	"harborlane.example/spliced/internal/groupkit/forwards"
 )
@@ -23,10 +24,29 @@ var noEntries = &forwards.Query{From: math.MaxInt64, Limit: 1}
 // forwards of its shards that another has.
 func (n *Node) CheckedCluster(ctx context.Context) Cluster {
 	c := n.Cluster()
-	if c.Unsettled == "" && n.clustered && n.cfg.Forwards != nil {
+	if c.Unsettled == "" && n.comparesArchives() {
 		c.Unsettled = n.archiveGap(ctx, &c)
 	}
 	return c
+}
+
+// comparesArchives is false on a machine with no history until the upgrade is final, since such a machine of 0.5.0 only hangs up.
+func (n *Node) comparesArchives() bool {
+	return n.clustered && (n.cfg.Forwards != nil || format.Has(format.DeclinedSearches))
+}
+
+// coverages returns the answers of the machines that keep a history, and lists those that gave none. Any of them may have the only copy.
+func coverages(machines []int, ask func(machine int) (*forwards.Found, error)) (archives map[int]*forwards.Found, silent []int) {
+	archives = gather(machines, func(machine int) *forwards.Found {
+		found, err := ask(machine)
+		if err != nil {
+			return nil
+		}
+		return found
+	})
+	silent = slices.DeleteFunc(slices.Clone(machines), func(machine int) bool { return archives[machine] != nil })
+	maps.DeleteFunc(archives, func(_ int, found *forwards.Found) bool { return found == nil || found.Off })
+	return archives, silent
 }
 
 func (n *Node) archiveGap(ctx context.Context, c *Cluster) string {
@@ -38,18 +58,17 @@ func (n *Node) archiveGap(ctx context.Context, c *Cluster) string {
 			linked = append(linked, m.Number)
 		}
 	}
-	archives := gather(linked, func(machine int) *forwards.Found {
-		found, _ := n.searchArchive(ctx, machine, noEntries) // A machine that keeps no history refuses.
-		return found
-	})
-	maps.DeleteFunc(archives, func(_ int, found *forwards.Found) bool { return found == nil })
+	archives, silent := coverages(linked, func(machine int) (*forwards.Found, error) { return n.searchArchive(ctx, machine, noEntries) })
+	if len(silent) > 0 {
+		return fmt.Sprintf("machine %d has not said which forwards it has", silent[0])
+	}
 	anywhere := forwards.Coverage{}
 	for _, found := range archives {
 		anywhere.Merge(found.Coverage)
 	}
 	heads := n.headsOf(ctx, slices.Collect(maps.Keys(anywhere)), func() forwards.Stamp { return math.MaxInt64 })
 	if errors.Is(ctx.Err(), context.DeadlineExceeded) {
-		return "a machine has not said which forwards it has"
+		return "a shard has not said which forwards it has"
 	}
 	for _, machine := range slices.Sorted(maps.Keys(archives)) {
 		if anywhere.Overlaps(oldGaps(archives[machine], shardsOf(c, machine), heads)) {

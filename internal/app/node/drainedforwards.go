@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"maps"
 	"math"
+	"net"
 	"slices"
 	"sync"
 	"time"
@@ -15,15 +16,15 @@ import (
 
 // A drained machine may have the only copy of some old forwards. So the cluster is not settled while that machine runs, until others have them.
 
-// A machine looks every handOnEvery whether they have. An archive that fails to answer in handOnTries rounds is taken to be turned off.
-const handOnEvery, handOnTries = time.Second, 10
+// A machine looks every handOnEvery whether they have.
+const handOnEvery = time.Second
 
 // handedOn has the numbers of the drained machines whose forwards are safe.
 type handedOn struct{ sync.Map }
 
 // stillHandingOn lists the others.
 func (n *Node) stillHandingOn() (machines []int) {
-	if n.cfg.Forwards == nil {
+	if !n.comparesArchives() {
 		return nil
 	}
 	for machine, m := range n.cfg.Host.Members() {
@@ -42,17 +43,9 @@ func (n *Node) uncopied() string {
 }
 
 func (n *Node) watchDrainedArchives(ctx context.Context) {
-	unanswered := map[int]int{}
 	for sleep(ctx, handOnEvery) {
 		for _, machine := range n.stillHandingOn() {
-			if replica.Held(n.cfg.Host.Status(), machine) > 0 {
-				break
-			}
-			done, answered := n.hasHandedOn(ctx, machine)
-			if !answered {
-				unanswered[machine]++
-			}
-			if !done && unanswered[machine] < handOnTries {
+			if replica.Held(n.cfg.Host.Status(), machine) > 0 || !n.hasHandedOn(ctx, machine) {
 				break
 			}
 			n.handedOn.Store(machine, true)
@@ -60,25 +53,34 @@ func (n *Node) watchDrainedArchives(ctx context.Context) {
 	}
 }
 
-func (n *Node) hasHandedOn(ctx context.Context, drained int) (done, answered bool) {
+func (n *Node) hasHandedOn(ctx context.Context, drained int) bool {
 	ctx, cancel := context.WithTimeout(ctx, archivePatience)
 	defer cancel()
 	its, err := n.searchArchive(ctx, drained, noEntries)
 	if err != nil {
-		return false, false
+		return false
+	}
+	var staying []int
+	for machine, m := range n.cfg.Host.Members() {
+		if !m.Drained {
+			staying = append(staying, machine)
+		}
+	}
+	archives, silent := coverages(staying, func(machine int) (*forwards.Found, error) {
+		if !n.cfg.Host.Linked(machine) {
+			return nil, net.ErrClosed
+		}
+		return n.searchArchive(ctx, machine, noEntries)
+	})
+	if len(archives) == 0 && len(silent) == 0 {
+		return true // No machine that stays wants a history.
 	}
 	safe := forwards.Coverage{}
-	for machine, m := range n.cfg.Host.Members() {
-		if m.Drained || !n.cfg.Host.Linked(machine) {
-			continue
-		}
-		if found, err := n.searchArchive(ctx, machine, noEntries); err == nil {
-			safe.Merge(found.Coverage)
-			safe.Merge(found.Unwanted)
-			answered = true
-		}
+	for _, found := range archives {
+		safe.Merge(found.Coverage)
+		safe.Merge(found.Unwanted)
 	}
 	// What lies past a shard's head was lost in an override, and is not copied.
 	heads := n.headsOf(ctx, slices.Collect(maps.Keys(its.Coverage)), func() forwards.Stamp { return math.MaxInt64 })
-	return !its.Coverage.Overlaps(safe.MissingUpTo(heads)), answered
+	return !its.Coverage.Overlaps(safe.MissingUpTo(heads))
 }

@@ -51,10 +51,10 @@ func (n *Node) serveForwards(running context.Context) {
 		n.cfg.Host.Side(mesh.Forwards).Handle(func(conn net.Conn) { a.Serve(running, conn) })
 		n.cfg.Host.Side(mesh.OldForwards).Handle(func(conn net.Conn) { a.Lend(running, conn) })
 		go n.keepArchiveWhole(running)
-		if n.clustered {
-			go n.watchDrainedArchives(running)
-		}
+	} else {
+		n.cfg.Host.Side(mesh.Forwards).Handle(archive.Decline)
 	}
+	go n.watchDrainedArchives(running)
 }
 
 // Forwards searches the archives of all machines.
@@ -139,7 +139,7 @@ func (n *Node) searchArchives(ctx context.Context, q forwards.Query, heads map[g
 	all := &forwards.Found{Coverage: forwards.Coverage{}}
 	for range cap(answers) {
 		a := <-answers
-		if a.err != nil {
+		if a.err != nil || a.found.Off {
 			continue
 		}
 		all.Merge(a.found, q.Limit)
@@ -153,6 +153,9 @@ func (n *Node) searchArchives(ctx context.Context, q forwards.Query, heads map[g
 
 func (n *Node) searchArchive(ctx context.Context, machine int, q *forwards.Query) (*forwards.Found, error) {
 	if machine == n.cfg.Host.Self() {
+		if n.cfg.Forwards == nil {
+			return &forwards.Found{Off: true}, nil
+		}
 		return n.cfg.Forwards.Search(ctx, q)
 	}
 	conn, err := n.cfg.Host.Side(mesh.Forwards).Dial(ctx, machine)

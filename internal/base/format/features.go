@@ -89,6 +89,8 @@ const (
 	PipelinedCopies Feature = 9
 	// HistoryBackfill lets an empty replica join its group first, and copy the penalty history afterwards.
 	HistoryBackfill Feature = 9
+	// DeclinedSearches has a machine that keeps no history of forwards say so when it is asked.
+	DeclinedSearches Feature = 9
 )
 
 // The vault.

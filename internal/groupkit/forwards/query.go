@@ -86,6 +86,8 @@ type Found struct {
 	Coverage Coverage
 	// Unwanted has what one archive would not copy from another.
 	Unwanted Coverage
+	// Off is the answer of a machine that keeps no history.
+	Off bool
 }
 
 // Merge adds another archive's answer to the same Query.

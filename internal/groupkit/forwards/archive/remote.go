@@ -26,6 +26,13 @@ func (a *Archive) Serve(ctx context.Context, conn net.Conn) {
 	}
 }
 
+// Decline is Serve for a machine that keeps no history. It says so, since a hang-up could be the network's.
+func Decline(conn net.Conn) {
+	if gob.NewDecoder(conn).Decode(new(forwards.Query)) == nil {
+		_ = gob.NewEncoder(conn).Encode(&forwards.Found{Off: true})
+	}
+}
+
 // Ask searches the archive at the other end of a connection, and closes that.
 func Ask(ctx context.Context, conn net.Conn, q *forwards.Query) (*forwards.Found, error) {
 	found := new(forwards.Found)
