@@ -3,6 +3,7 @@ package chain_test
 import (
 	"net/http"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -20,7 +21,8 @@ func TestALookUpEndsThoughABlockComesBeforeEveryCall(t *testing.T) {
 		r.Mine(epoch)
 		server.ServeHTTP(w, req)
 	}))))
-	next(t, c, r.Block(born).Cursor)
+	// Next would not do: it reads a block by its height only while the tip stands still for one call.
+	require.Eventually(t, func() bool { return c.Tip().Height > born }, patience, time.Millisecond)
 
 	got := outputs(t, c, r.coins...)
 	require.Zero(t, got[0])
