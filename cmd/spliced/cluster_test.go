@@ -244,8 +244,7 @@ func (c *changing) loseTwo() {
 		})
 	}
 
-	restored.Kill()
-	destroyed.Kill()
+	clitest.Kill(restored, destroyed)
 	require.NoError(c, os.RemoveAll(data))
 	require.NoError(c, os.CopyFS(data, os.DirFS(backup)))
 	c.use(2)

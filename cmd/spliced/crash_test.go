@@ -24,6 +24,7 @@ func TestAProcessThatCrashesWhileAnotherMachineIsGoneNeedsNoOperator(t *testing.
 	l := &life{World: clitest.NewWorld(t), shards: hubShards}
 	l.start()
 	l.open()
+	l.checkBooks()
 	gone, restarted := l.hub[0], l.hub[1]
 	if _, err := l.lastWord(restarted); err != nil {
 		t.Skip("skipped: this host has no shared memory:", err)

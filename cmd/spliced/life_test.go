@@ -401,8 +401,7 @@ func (l *life) loseMachine() {
 func (l *life) override() {
 	all := l.hub
 	gone, restarted := all[0], all[1]
-	gone.Kill()
-	restarted.Kill()
+	clitest.Kill(gone, restarted)
 	if word, err := l.lastWord(restarted); err == nil {
 		require.NoError(l, os.Remove(word))
 	}

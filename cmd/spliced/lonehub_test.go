@@ -17,6 +17,7 @@ func startLoneHub(t *testing.T) *changing {
 	c := &changing{life: &life{World: clitest.NewWorld(t), shards: 5}}
 	c.startWith(1)
 	c.open()
+	c.checkBooks()
 	return c
 }
 
@@ -115,6 +116,7 @@ func TestALoneHubThatHasRecoveredBecomesAClusterWithItsChannels(t *testing.T) {
 			}
 			c.Until("the hub has both peers", func() bool { return strings.Count(first.Text("peers"), " yes ") == 2 })
 			c.open()
+			c.checkBooks()
 
 			c.hub = append(c.hub, c.extend()...)
 			first.Kill()

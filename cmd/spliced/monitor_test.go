@@ -23,8 +23,16 @@ import (
 
 // get fetches a path from a hub machine's API port.
 func get(m *clitest.Machine, path, token string) (status int, body string) {
+	return fetch(m, baseURL(m)+path, token)
+}
+
+func baseURL(m *clitest.Machine) string {
 	base, _, _ := strings.Cut(m.Text("page"), "/#")
-	request, err := http.NewRequestWithContext(m.Context(), http.MethodGet, base+path, nil)
+	return base
+}
+
+func fetch(m *clitest.Machine, url, token string) (status int, body string) {
+	request, err := http.NewRequestWithContext(m.Context(), http.MethodGet, url, nil)
 	require.NoError(m, err)
 	request.Header.Set("Authorization", "Bearer "+token)
 	response, err := http.DefaultClient.Do(request)
@@ -36,13 +44,19 @@ func get(m *clitest.Machine, path, token string) (status int, body string) {
 }
 
 // metric scrapes one series.
-func metric(m *clitest.Machine, series string) float64 {
-	_, text := get(m, "/metrics", m.Text("token", "read-only"))
-	found := regexp.MustCompile(`(?m)^` + regexp.QuoteMeta(series) + ` (.+)$`).FindStringSubmatch(text)
-	require.NotNil(m, found, "%s is not in:\n%s", series, text)
-	value, err := strconv.ParseFloat(found[1], 64)
-	require.NoError(m, err)
-	return value
+func metric(m *clitest.Machine, series string) float64 { return scraper(m)(series) }
+
+// scraper returns a form of metric that starts no process, and so takes little time on a busy host.
+func scraper(m *clitest.Machine) func(series string) float64 {
+	url, token := baseURL(m)+"/metrics", m.Text("token", "read-only")
+	return func(series string) float64 {
+		_, text := fetch(m, url, token)
+		found := regexp.MustCompile(`(?m)^` + regexp.QuoteMeta(series) + ` (.+)$`).FindStringSubmatch(text)
+		require.NotNil(m, found, "%s is not in:\n%s", series, text)
+		value, err := strconv.ParseFloat(found[1], 64)
+		require.NoError(m, err)
+		return value
+	}
 }
 
 // browse returns the document as Chromium has it once the page's script has run.

@@ -29,9 +29,11 @@ func TestAHubWithOneMachineDeadOutlivesRestarts(t *testing.T) {
 		return strings.Contains(hub[0].Text("cluster", "status"), "Machine 2 is sidelined in 3 of its 3 groups") &&
 			metric(hub[1], "spliced_groups_with_sidelined") == 3
 	})
+	// The last machine vouches for an empty disk only if it was alone for under 8 s, so no command runs in that time.
+	scrape := scraper(hub[0])
 	hub[1].Kill()
-	w.Until("the last machine says that it cannot go on", func() bool { return metric(hub[0], "spliced_groups_blocked") == 3 })
 	require.NoError(t, os.RemoveAll(filepath.Join(hub[1].Dir, "data")))
+	w.Until("the last machine says that it cannot go on", func() bool { return scrape("spliced_groups_blocked") == 3 })
 	clitest.Start(hub[1])
 	whole(hub[1])
 	require.Zero(t, metric(hub[0], "spliced_groups_blocked"))

@@ -2,6 +2,7 @@ package main
 
 import (
 	"path/filepath"
+	"strings"
 	"syscall"
 	"testing"
 
@@ -37,7 +38,7 @@ func TestPhoneRestoredFromItsSeedGetsItsMoneyBack(t *testing.T) {
 		return spendable > 300_000
 	})
 	require.InDelta(t, 700_000, spendable, 1000)
-	require.Contains(t, found.Text("channels"), "closed")
+	w.Until("its shard has read the same blocks", func() bool { return strings.Contains(found.Text("channels"), "closed") })
 }
 
 func balanceOf(m *clitest.Machine) *pb.GetBalanceResponse {

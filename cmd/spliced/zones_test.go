@@ -36,6 +36,7 @@ func TestARunningHubIsGivenZonesAndOutlivesOne(t *testing.T) {
 	c := &changing{life: &life{World: clitest.NewWorld(t), shards: 5, fixedShards: true}}
 	c.start()
 	c.open()
+	c.checkBooks()
 	c.machines = append(c.machines, c.hub...)
 	c.whilePaying(func() {
 		for _, args := range [][]string{{"a", "0"}, {"b", "1"}, {"c", "2"}} {

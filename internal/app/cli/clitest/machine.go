@@ -149,9 +149,16 @@ func (m *Machine) Stop(signal syscall.Signal) {
 }
 
 // Kill ends the process without warning.
-func (m *Machine) Kill() {
-	require.NoError(m, m.process.Process.Kill())
-	require.Error(m, m.process.Wait())
+func (m *Machine) Kill() { Kill(m) }
+
+// Kill ends processes at the same moment. On a busy host one can take so long to exit that the others would sideline it first.
+func Kill(machines ...*Machine) {
+	for _, m := range machines {
+		require.NoError(m, m.process.Process.Kill())
+	}
+	for _, m := range machines {
+		require.Error(m, m.process.Wait())
+	}
 }
 
 // AwaitFailure waits until the process has ended by itself, with the status of an error.
