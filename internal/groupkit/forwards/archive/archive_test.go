@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"harborlane.example/spliced/internal/base/codec"
@@ -81,10 +82,20 @@ func (f *fixture) batch() (group.Index, []byte) {
 	return shard, codec.Marshal(b)
 }
 
+// atOnce keeps the writer waiting meanwhile. Otherwise its real timer would decide where frames and segments end.
+func (f *fixture) atOnce(appends func()) {
+	assert.NoError(f.t, f.withWriter(f.t.Context(), func(*writer) error {
+		appends()
+		return nil
+	}))
+}
+
 func (f *fixture) add(batches int) {
-	for range batches {
-		f.Append(f.batch())
-	}
+	f.atOnce(func() {
+		for range batches {
+			f.Append(f.batch())
+		}
+	})
 	f.find(forwards.Query{Limit: 1})
 }
 

@@ -13,7 +13,7 @@ import (
 // twins are two machines' archives, of which only the first is given every batch.
 func twins(t *testing.T, maxBytes int64) (whole, holed *fixture, both func(batches int)) {
 	whole, holed = newFixture(t, 4<<20), newFixture(t, maxBytes)
-	return whole, holed, func(batches int) {
+	give := func(batches int) {
 		for range batches {
 			shard, batch := whole.batch()
 			whole.Append(shard, batch)
@@ -21,6 +21,9 @@ func twins(t *testing.T, maxBytes int64) (whole, holed *fixture, both func(batch
 		}
 		holed.all, holed.heads = whole.all, whole.heads
 		holed.now.Store(whole.now.Load())
+	}
+	return whole, holed, func(batches int) {
+		whole.atOnce(func() { holed.atOnce(func() { give(batches) }) })
 	}
 }
 
