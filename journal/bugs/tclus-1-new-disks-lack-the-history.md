@@ -12,4 +12,8 @@ A second reader found that the test could still pass without the fix. It now als
 
 A machine with `history.keep_days = 0` hung up on the question, so the check excused every machine whose connection failed. A tester reset one connection, and `--wait` returned with none of 835,098 bytes copied, on 3 disks of 3. The wait for a drained machine had the same hole, after ten tries.
 
-Such a machine now answers that it keeps no history, and nothing else excuses one. A machine of 0.5.0 cannot give that answer. So amid a rolling upgrade, a hub in which only some machines keep a history waits until those others are upgraded.
+Such a machine now answers that it keeps no history, and nothing else excuses one.
+
+A second tester found two faults in that fix. A machine of 0.5.0 cannot give that answer, so one with no history stopped a rolling upgrade (tlast-2). Its hang-up is now taken for the answer, as before.
+And a drained machine was awaited only while it was linked, so a break of one second ended the wait, and 12,000 of 12,000 forwards went with the retired machines (tlast-1). Each machine now remembers what a drained one covers, and waits two minutes for its return if nobody else has that.
+That memory is not stored, so a machine that has just restarted waits only for the drained machines that it has reached.

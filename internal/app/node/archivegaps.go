@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"math"
+	"net"
 	"slices"
 	"time"
 
@@ -24,15 +25,22 @@ var noEntries = &forwards.Query{From: math.MaxInt64, Limit: 1}
 // forwards of its shards that another has.
 func (n *Node) CheckedCluster(ctx context.Context) Cluster {
 	c := n.Cluster()
-	if c.Unsettled == "" && n.comparesArchives() {
+	if c.Unsettled == "" && n.clustered {
 		c.Unsettled = n.archiveGap(ctx, &c)
 	}
 	return c
 }
 
-// comparesArchives is false on a machine with no history until the upgrade is final, since such a machine of 0.5.0 only hangs up.
-func (n *Node) comparesArchives() bool {
-	return n.clustered && (n.cfg.Forwards != nil || format.Has(format.DeclinedSearches))
+// coverageOf asks a machine which forwards it has. One of 0.5.0 that keeps no history hangs up, and must not stop its own upgrade.
+func (n *Node) coverageOf(ctx context.Context, machine int) (*forwards.Found, error) {
+	if !n.cfg.Host.Linked(machine) {
+		return nil, net.ErrClosed
+	}
+	found, err := n.searchArchive(ctx, machine, noEntries)
+	if newest := n.cfg.Host.Version(machine).Newest; err != nil && ctx.Err() == nil && newest != 0 && newest < format.Number(format.DeclinedSearches) {
+		return &forwards.Found{Off: true}, nil
+	}
+	return found, err
 }
 
 // coverages returns the answers of the machines that keep a history, and lists those that gave none. Any of them may have the only copy.
@@ -58,7 +66,7 @@ func (n *Node) archiveGap(ctx context.Context, c *Cluster) string {
 			linked = append(linked, m.Number)
 		}
 	}
-	archives, silent := coverages(linked, func(machine int) (*forwards.Found, error) { return n.searchArchive(ctx, machine, noEntries) })
+	archives, silent := coverages(linked, func(machine int) (*forwards.Found, error) { return n.coverageOf(ctx, machine) })
 	if len(silent) > 0 {
 		return fmt.Sprintf("machine %d has not said which forwards it has", silent[0])
 	}

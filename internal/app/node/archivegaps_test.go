@@ -5,6 +5,7 @@ import (
 	"net"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -29,4 +30,13 @@ func TestOnlyItsOwnWordExcusesAMachineFromTheHistory(t *testing.T) {
 	})
 	require.Equal(t, map[int]*forwards.Found{0: has}, archives)
 	require.Equal(t, []int{1, 3}, silent)
+}
+
+func TestADrainedMachineIsAwaitedThroughAShortAbsence(t *testing.T) {
+	heard := time.Unix(1_800_000_000, 0)
+	require.True(t, handOver{}.awaited(true, heard))
+	require.False(t, handOver{}.awaited(false, heard), "it was lost before its drain")
+	require.True(t, handOver{heard: heard}.awaited(false, heard.Add(time.Minute)))
+	require.False(t, handOver{heard: heard}.awaited(false, heard.Add(handOnGrace)))
+	require.False(t, handOver{heard: heard, done: true}.awaited(true, heard))
 }

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"maps"
 	"math"
-	"net"
 	"slices"
 	"sync"
 	"time"
@@ -14,21 +13,55 @@ import (
 	"harborlane.example/spliced/internal/groupkit/forwards"
 )
 
-// A drained machine may have the only copy of some old forwards. So the cluster is not settled while that machine runs, until others have them.
+// A drained machine may have the only copy of some old forwards. So the cluster is not settled until others have them, or that machine is gone.
 
-// A machine looks every handOnEvery whether they have.
-const handOnEvery = time.Second
+const (
+	// A machine looks every handOnEvery whether they have.
+	handOnEvery = time.Second
+	// handOnGrace is for how long a drained machine that has answered may be restarting or cut off, before it is taken to be gone.
+	handOnGrace = 2 * time.Minute
+)
 
-// handedOn has the numbers of the drained machines whose forwards are safe.
-type handedOn struct{ sync.Map }
+// handOvers follows the archives of the drained machines.
+type handOvers struct {
+	mu       sync.Mutex
+	machines map[int]handOver
+}
 
-// stillHandingOn lists the others.
+type handOver struct {
+	// has is what the machine last said that it covers, and heard is when.
+	has   forwards.Coverage
+	heard time.Time
+	// done says that others have all of that.
+	done bool
+}
+
+func (h *handOvers) of(machine int) handOver {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	return h.machines[machine]
+}
+
+func (h *handOvers) set(machine int, to handOver) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if h.machines == nil {
+		h.machines = map[int]handOver{}
+	}
+	h.machines[machine] = to
+}
+
+func (h handOver) awaited(linked bool, now time.Time) bool {
+	return !h.done && (linked || now.Before(h.heard.Add(handOnGrace)))
+}
+
+// stillHandingOn lists the drained machines whose forwards are not known to be safe.
 func (n *Node) stillHandingOn() (machines []int) {
-	if !n.comparesArchives() {
+	if !n.clustered {
 		return nil
 	}
 	for machine, m := range n.cfg.Host.Members() {
-		if _, done := n.handedOn.Load(machine); m.Drained && !done && n.cfg.Host.Linked(machine) {
+		if m.Drained && n.handOvers.of(machine).awaited(n.cfg.Host.Linked(machine), time.Now()) {
 			machines = append(machines, machine)
 		}
 	}
@@ -45,33 +78,34 @@ func (n *Node) uncopied() string {
 func (n *Node) watchDrainedArchives(ctx context.Context) {
 	for sleep(ctx, handOnEvery) {
 		for _, machine := range n.stillHandingOn() {
-			if replica.Held(n.cfg.Host.Status(), machine) > 0 || !n.hasHandedOn(ctx, machine) {
-				break
-			}
-			n.handedOn.Store(machine, true)
+			n.followHandOver(ctx, machine)
 		}
 	}
 }
 
-func (n *Node) hasHandedOn(ctx context.Context, drained int) bool {
+func (n *Node) followHandOver(ctx context.Context, drained int) {
 	ctx, cancel := context.WithTimeout(ctx, archivePatience)
 	defer cancel()
-	its, err := n.searchArchive(ctx, drained, noEntries)
-	if err != nil {
-		return false
+	// Its archive grows while it holds a replica, so that is read first.
+	h, empty := n.handOvers.of(drained), replica.Held(n.cfg.Host.Status(), drained) == 0
+	switch its, err := n.coverageOf(ctx, drained); {
+	case err != nil && (h.heard.IsZero() || n.cfg.Host.Linked(drained)):
+		return
+	case err == nil && !its.Off:
+		h.has, h.heard = its.Coverage, time.Now()
 	}
+	h.done = empty && n.othersHave(ctx, h.has)
+	n.handOvers.set(drained, h)
+}
+
+func (n *Node) othersHave(ctx context.Context, has forwards.Coverage) bool {
 	var staying []int
 	for machine, m := range n.cfg.Host.Members() {
 		if !m.Drained {
 			staying = append(staying, machine)
 		}
 	}
-	archives, silent := coverages(staying, func(machine int) (*forwards.Found, error) {
-		if !n.cfg.Host.Linked(machine) {
-			return nil, net.ErrClosed
-		}
-		return n.searchArchive(ctx, machine, noEntries)
-	})
+	archives, silent := coverages(staying, func(machine int) (*forwards.Found, error) { return n.coverageOf(ctx, machine) })
 	if len(archives) == 0 && len(silent) == 0 {
 		return true // No machine that stays wants a history.
 	}
@@ -81,6 +115,6 @@ func (n *Node) hasHandedOn(ctx context.Context, drained int) bool {
 		safe.Merge(found.Unwanted)
 	}
 	// What lies past a shard's head was lost in an override, and is not copied.
-	heads := n.headsOf(ctx, slices.Collect(maps.Keys(its.Coverage)), func() forwards.Stamp { return math.MaxInt64 })
-	return !its.Coverage.Overlaps(safe.MissingUpTo(heads))
+	heads := n.headsOf(ctx, slices.Collect(maps.Keys(has)), func() forwards.Stamp { return math.MaxInt64 })
+	return !has.Overlaps(safe.MissingUpTo(heads))
 }

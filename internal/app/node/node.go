@@ -190,7 +190,7 @@ type Node struct {
 	admission  admission.Controller
 	quarantine *quarantine.Registry
 	heirs      heirs
-	handedOn   handedOn
+	handOvers  handOvers
 	refusals   refusal.Front
 	arrivals   arrivals
 	lnurl      lnurlClient

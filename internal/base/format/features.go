@@ -89,7 +89,7 @@ const (
 	PipelinedCopies Feature = 9
 	// HistoryBackfill lets an empty replica join its group first, and copy the penalty history afterwards.
 	HistoryBackfill Feature = 9
-	// DeclinedSearches has a machine that keeps no history of forwards say so when it is asked.
+	// DeclinedSearches marks the programs that say so when they keep no history of forwards.
 	DeclinedSearches Feature = 9
 )
 
