@@ -972,3 +972,8 @@ A model that wrote none of them read these on 08fd08e5, and broke the product on
 | The simulator's `countsOnPrepaid` | **Looser than 0.5.0's, and rightly so,** since the node has always closed a phone with no reserve on this ground, whatever its wallet holds. It is still looser than the manual for a channel that holds a lease, and, as in 0.5.0, for an empty wallet on a channel that prepays nothing. It is unchanged | A node that ignores the lease passed the tests of `risk` and `deadlines`, and 62 of the channel's on fees and phones with no coin. `TestALeaseSparesAChannelTheCloseAheadOfARise` now fails with that. The simulator was not run |
 
 No second model has read these additions.
+
+## Equal events at the end of a page (trecord-2)
+
+`go run ./check` failed seed 872826532, because one step had raised three equal wakes and a page of the stream ended after the first. The hub raises a wake for each HTLC that it holds, and the three had webhook ids of their own, so the judge was wrong.
+It now allows the hub's stream an equal event in a later message only as often as the webhook got it under another id. That record passes, and the forgery of a cursor that resumes too early is still caught.

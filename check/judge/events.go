@@ -104,6 +104,7 @@ func (j *judge) finalOutcomes() map[thing]outcome {
 // reads. It returns how many outcomes it has not told of.
 func (j *judge) checkEvents() (missing int) {
 	due, told, seen := j.finalOutcomes(), map[thing]*record.Call{}, map[string]*record.Call{}
+	unstreamed := j.postedTimes()
 	for _, c := range calling(j.Calls, record.Subscribe) {
 		if c.Refused() {
 			j.breach(Events, "a cursor was refused in %v", c)
@@ -112,10 +113,12 @@ func (j *judge) checkEvents() (missing int) {
 			j.Seen["events"]++
 			o, known := outcomeOf(c.Node, e)
 			whole := fmt.Sprint(c.Node, e)
+			unstreamed[whole]--
 			switch {
 			case told[o.thing] != nil:
 				j.breach(Events, "%v had ended in %v, and is %s in %v", o.thing, told[o.thing], o.text, c)
-			case seen[whole] != nil && seen[whole] != c: // one step can pass a status twice, at the same instant
+			// One step can raise equal events. If a page ends between them, only the webhook's ids show that they are two.
+			case seen[whole] != nil && seen[whole] != c && unstreamed[whole] < 0:
 				j.breach(Events, "{%v} came in %v and again in %v", e, seen[whole], c)
 			case known && o.final && due[o.thing] != o:
 				j.breach(Events, "%v ends as %s in %v, and as %q in the final reads", o.thing, o.text, c, due[o.thing].text)

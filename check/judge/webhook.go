@@ -83,6 +83,18 @@ func (j *judge) postedEvents(secret string) (events []*pb.Event) {
 	return events
 }
 
+// postedTimes counts the ids under which the hub has posted each event.
+func (j *judge) postedTimes() map[string]int {
+	times, ids := map[string]int{}, map[string]bool{}
+	for _, post := range j.Posts {
+		if e, err := parsePost(post.Body); err == nil && !ids[post.ID] {
+			ids[post.ID] = true
+			times[fmt.Sprint(record.Hub, e)]++
+		}
+	}
+	return times
+}
+
 func signPost(secret string, post record.Post) string {
 	key, _ := base64.StdEncoding.DecodeString(strings.TrimPrefix(secret, "whsec_")) // what is not base64 gives wrong signatures
 	mac := hmac.New(sha256.New, key)
