@@ -66,7 +66,7 @@ On 08fd08e5 the early return showed in all six runs with resets, and the loss in
 ## trecord-2: one step raised a wake three times
 
 The three are separate events with the same text, since each has its own webhook id. A page of the stream ended after the first. The judge excuses equal events only within one message, so it took that for a repeat.
-It happened to 1 of that run's 716 wakes, and was not reproduced. By our reading, `parking.hold` raises a wake each time that it parks a payment. We did not trace why it did so three times. The cost is two needless notifications, and a rare failure of the check.
+It happened to 1 of that run's 716 wakes, and was not reproduced. By our reading, `parking.hold` raises a wake each time that it parks a payment. We did not trace why it did so three times. The cost is two needless notifications. [The judge has been corrected](test-changes.md#equal-events-at-the-end-of-a-page-trecord-2).
 
 ## A wrong rule in the recorder
 
