@@ -32,6 +32,7 @@ func TestAProcessThatCrashesWhileAnotherMachineIsGoneNeedsNoOperator(t *testing.
 	restarted.Text("cluster", "status", "--wait")
 	l.pay(l.alice, l.bob, 5_000_000)
 	l.checkBooks()
+	restarted.Urgent = true // The last machine vouches for it only if it was alone for under 8 s.
 	gone.Kill()
 	restarted.Kill()
 	clitest.Start(restarted)

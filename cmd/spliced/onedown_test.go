@@ -16,6 +16,7 @@ func TestAHubWithOneMachineDeadOutlivesRestarts(t *testing.T) {
 	t.Parallel()
 	w := clitest.NewWorld(t)
 	hub := w.InitNode("hub", 3, "--hub", "--shards", "2", "--listen", clitest.FreeAddrs(3))
+	hub[0].Urgent, hub[1].Urgent = true, true
 	clitest.Start(hub...)
 	hub[0].Fund(300_000)
 	w.Mine(3, hub[0])

@@ -50,6 +50,9 @@ type Machine struct {
 	Dir, ID string
 	// Files is the limit on open files from the next launch on, if it is not zero.
 	Files int
+	// Urgent has it run ahead of other tests' processes from the next launch on, if the user may raise a priority.
+	// It is for a machine that must be back within one of the product's own limits.
+	Urgent bool
 	// Program is the binary that runs the machine and its commands. If it is empty, this code does.
 	Program string
 	// Env is added to the environment of its processes.
@@ -108,6 +111,10 @@ func (m *Machine) Launch() {
 	if m.Files != 0 {
 		m.process.Path = "/bin/sh"
 		m.process.Args = append([]string{"sh", "-c", `ulimit -n "$0" && exec "$@"`, strconv.Itoa(m.Files)}, m.process.Args...)
+	}
+	if m.Urgent {
+		m.process.Path = "/bin/sh"
+		m.process.Args = append([]string{"sh", "-c", `exec nice -n -15 "$@"`, "sh"}, m.process.Args...)
 	}
 	m.process.Stderr = cmp.Or(m.Output, log)
 	// A machine survives a panic, so nothing else would show one.
