@@ -977,3 +977,15 @@ No second model has read these additions.
 
 `go run ./check` failed seed 872826532, because one step had raised three equal wakes and a page of the stream ended after the first. The hub raises a wake for each HTLC that it holds, and the three had webhook ids of their own, so the judge was wrong.
 It now allows the hub's stream an equal event in a later message only as often as the webhook got it under another id. That record passes, and the forgery of a cursor that resumes too early is still caught.
+
+## Waits and kills in the tests of the programs
+
+[flakes-21](bugs/flakes-21-tests-that-assume-a-quick-host.md) has the evidence. No limit, seed or workload changed, and no second model has read these yet.
+
+| Test | Change |
+| --- | --- |
+| `TestChannelsFromOpenToClose`, `TestPaymentsFlowWhileTheMachinesChange` | The two machines that fail together are killed at the same moment |
+| `TestAHubWithOneMachineDeadOutlivesRestarts` | It reads the same metric with no command, and empties the dead machine's disk before that wait. The two machines that it restarts have a higher priority |
+| `TestAProcessThatCrashesWhileAnotherMachineIsGoneNeedsNoOperator` | The restarted machine has a higher priority |
+| That test, and those of zones and of a lone hub that becomes a cluster | They also check the books after opening. So the channels are open at both ends before the first fault |
+| `TestPhoneRestoredFromItsSeedGetsItsMoneyBack`, the test of a sealed wallet, and `awaitClosed` on btcd | They wait for the shard. The bounds in blocks are the same |

@@ -3,7 +3,9 @@ package interop
 import (
 	"bytes"
 	"fmt"
+	"io"
 	"maps"
+	"net/http"
 	"os"
 	"path/filepath"
 	"slices"
@@ -16,6 +18,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"harborlane.example/spliced/internal/app/cli/clitest"
+	"harborlane.example/spliced/internal/app/config"
 	"harborlane.example/spliced/internal/base/ln"
 	"harborlane.example/spliced/internal/bolt/bolt3"
 	"harborlane.example/spliced/internal/chain"
@@ -223,9 +226,27 @@ func (b *btcd) awaitClosed(id string, ends ...*clitest.Machine) {
 			}
 			b.Mine(step, ends...)
 			mined += step
+			b.awaitShards(m)
 			time.Sleep(50 * time.Millisecond) // for its claims to reach the mempool
 		}
 	}
+}
+
+// awaitShards waits until all of a node's groups have read the tip. Mine waits only for the wallet, and a shard publishes nothing while it is behind.
+func (b *btcd) awaitShards(m *clitest.Machine) {
+	settings, err := config.Dir(m.Dir).Config()
+	require.NoError(b, err)
+	b.Until(m.Dir+" has read the tip", func() bool {
+		request, err := http.NewRequestWithContext(b.Context(), http.MethodGet, "http://"+settings.API.Listen+"/metrics", nil)
+		require.NoError(b, err)
+		request.Header.Set("Authorization", "Bearer "+m.Read("token"))
+		response, err := http.DefaultClient.Do(request)
+		require.NoError(b, err)
+		defer response.Body.Close()
+		metrics, err := io.ReadAll(response.Body)
+		require.NoError(b, err)
+		return bytes.Contains(metrics, []byte("\nspliced_blocks_behind 0\n"))
+	})
 }
 
 // hold has a payment held, and returns its preimage.
