@@ -37,3 +37,36 @@ A case marked * was amended before its turn came, so it is not among the 19.
 
 These Go tests, and those in the earlier page's table, pass on 8c43086d. They were not broken on purpose, and the amended scripts were not played on the releases that had the bugs.
 The mock peer offers 0.5.0's features, so its cases do not reach delayed refunds or the small reserve.
+
+## Before the release of 0.6.0
+
+The scripts and the tests with other programs were played again on three cores, which were saturated for most of the time. The programs were lnd `90ea05d5a`, Core Lightning 26.12.1, btcd 0.26.2 and ElectrumX 2.0.1.
+**No bug had come back.** Two cases did not hold in the first pass, and one test is wrong for the older Core Lightning.
+
+| Scripts | Commit | Played | Hold | Broken | No scene |
+| --- | --- | --- | --- | --- | --- |
+| 0.5.0's, unchanged | 08fd08e5 | 37 of 37 | 37 | 0 | 0 |
+| Their controls | 08fd08e5 | 37 of 37 | 37 | 0 | 0 |
+| 0.5.0's, unchanged | 682bc67a | 37 of 37 | 37 | 0 | 0 |
+| field-10, on other ports | 08fd08e5 | 4 of 4 | 4 | 0 | 0 |
+| 0.4.0's rank 1, amended | 08fd08e5 | 67 of 67 | 67 | 0 | 0 |
+| 0.4.0's rank 2, amended | 08fd08e5 | 99 of 99 | 99 | 0 | 0 |
+| 0.4.0's ranks 3 and 4, amended | 08fd08e5 | 91 of 91 | 89 | 1 | 1 |
+
+The amendments are those of the table above, written anew, with two more: three further scripts that build from the source got its new paths, and the stand-in for `bitcoin-cli` takes arguments as Core Lightning 26.12 gives them.
+They were not played on the releases that had the bugs, and of 0.4.0's controls only that of shards-3 was played.
+
+| `internal/lab/interop` on 08fd08e5 | Tests | Passed | Expected failures | Failed |
+| --- | --- | --- | --- | --- |
+| All, with Core Lightning 26.12.1 | 94 | 91 | 3 | 0 |
+| `-run 'CLN\|CoreLightning'`, with Core Lightning `090f4b0e6` | 42 | 38 | 3 | 1 |
+
+The first row is of two runs. After 30 tests had passed, another program used up the host's ephemeral ports, and `FreeAddrs` panicked. The second run played the other 64.
+
+### What did not hold
+
+| Case | What happened | Cause |
+| --- | --- | --- |
+| shards-3 | Its 15th export took 20.4 s, where it allows 20 | The cores were starved. Each export reads the payments made during the earlier ones, so its time grows. On one shared core each, the case failed at its 18th export with 22.9 s, and **its control, which has no move, failed at its 19th with 22.3 s.** No export was refused, as the bug's were. Alone on three cores it held, with 5.4 s at most |
+| strain-7 | No scene: a settlement of 900 channels was not sent within 30 s | Probably the same. That run's logs were not kept. On one shared core the first settlement took 17 s and the later ones 3 s or less, and the merchant stayed connected. Alone on three cores it held |
+| `TestOpenBugCLNAnswersNoShutdownAfterACutAtItsLastTxComplete`, with `090f4b0e6` | "links-8 no longer shows": the channel closed cooperatively | The test expects a fault that this commit does not have. By its source, Core Lightning has held back its `shutdown` for an open splice only since 26.06.11 and 26.12. With 26.12.1 it is the expected failure |
