@@ -13,10 +13,11 @@ Besides the plain build and the race detector's, there were two with delays put 
 
 ## Not mended
 
-- `TestTwentyFourMachines` failed in one of four runs under the race detector, in which it got less than one core. Its groups had no leaders, as in [flakes-9](flakes-9-the-simulations-starve-the-real-clock.md). It needs about 100 s of processor there.
+- `TestTwentyFourMachines` failed in one of six runs under the race detector, in which it got less than one core. Its groups had no leaders, as in [flakes-9](flakes-9-the-simulations-starve-the-real-clock.md). It needs about 100 s of processor there.
+- One run of package `replica` under the race detector, on crowded cores, had a failure when it was stopped. Its log was deleted unread, so the test is not known. Two whole runs and three nearly whole ones had none.
 - `TestAShorterRecordOnASlowerLinkIsCommitted` and `TestOnlyAMachineThatLosesBothHeirsAtOnceIsCutOff` failed three times in all, and only with sleeps of up to 400 ms. They excuse a stall that their own watcher feels, and those sleeps could not reach it. A host that held up one thread for that long, and no other, would fail them too.
 
 ## Failures that the repeating caused
 
 - Thousands of runs of package `peer` in a minute used up the host's free ports.
-- A frozen hub woke once, so that `HandleWake` rightly returned. The shell that had started the runs ended at that moment, and Linux continues the stopped processes of a group that loses its parent.
+- A frozen hub woke in three runs, so that a wait rightly returned. Each time the shell that had started the runs had ended about 3 s before, and Linux continues the stopped processes of a group that loses its parent.
