@@ -223,6 +223,7 @@ Some earlier bugs have some of those names too. Those that are open are in [the 
 | [flakes-17](flakes-17-damage-to-a-dead-row.md) | a test damaged a dead copy of its row |
 | [flakes-18](flakes-18-a-command-outruns-a-report.md) | an operator's command outran a machine's report |
 | [flakes-19](flakes-19-a-seed-shared-with-a-map.md) | a seeded test shared its generator with a walk over a map |
+| [flakes-20](flakes-20-a-signal-at-an-urgent-mark.md) | a signal stalled a read at an urgent mark, and a real timer decided where a test's segments ended |
 | [flakes-21](flakes-21-tests-that-assume-a-quick-host.md) | tests of the programs assumed a quick host |
 | [flakes-22](flakes-22-four-tests-that-a-moment-could-fail.md) | four tests that a moment's delay could fail |
 | [foreign-1, foreign-2, foreign-5](foreign-1-a-restored-hub-and-other-implementations.md) | a restored hub did not get what it needed from lnd and Core Lightning |
