@@ -17,3 +17,4 @@ Such a machine now answers that it keeps no history, and nothing else excuses on
 A second tester found two faults in that fix. A machine of 0.5.0 cannot give that answer, so one with no history stopped a rolling upgrade (tlast-2). Its hang-up is now taken for the answer, as before.
 And a drained machine was awaited only while it was linked, so a break of one second ended the wait, and 12,000 of 12,000 forwards went with the retired machines (tlast-1). Each machine now remembers what a drained one covers, and waits two minutes for its return if nobody else has that.
 That memory is not stored, so a machine that has just restarted waits only for the drained machines that it has reached.
+A drained machine whose archive could not start, on a full disk, then held the wait for as long as it ran (tlast-3). The two minutes now count from its last answer, whether or not it is linked.

@@ -36,7 +36,15 @@ func TestADrainedMachineIsAwaitedThroughAShortAbsence(t *testing.T) {
 	heard := time.Unix(1_800_000_000, 0)
 	require.True(t, handOver{}.awaited(true, heard))
 	require.False(t, handOver{}.awaited(false, heard), "it was lost before its drain")
-	require.True(t, handOver{heard: heard}.awaited(false, heard.Add(time.Minute)))
-	require.False(t, handOver{heard: heard}.awaited(false, heard.Add(handOnGrace)))
-	require.False(t, handOver{heard: heard, done: true}.awaited(true, heard))
+	answered := handOver{asked: heard.Add(-time.Hour), heard: heard}
+	require.True(t, answered.awaited(false, heard.Add(time.Minute)))
+	require.False(t, answered.awaited(false, heard.Add(handOnGrace)))
+	answered.done = true
+	require.False(t, answered.awaited(true, heard))
+}
+
+func TestADrainedMachineWhoseArchiveNeverAnswersIsGivenUp(t *testing.T) {
+	h := handOver{asked: time.Unix(1_800_000_000, 0)}
+	require.True(t, h.awaited(true, h.asked.Add(time.Minute)))
+	require.False(t, h.awaited(true, h.asked.Add(handOnGrace)))
 }

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"maps"
@@ -18,7 +19,7 @@ import (
 const (
 	// A machine looks every handOnEvery whether they have.
 	handOnEvery = time.Second
-	// handOnGrace is for how long a drained machine that has answered may be restarting or cut off, before it is taken to be gone.
+	// handOnGrace is for how long a drained machine may give no answer, as in a restart, before its archive is taken to be lost.
 	handOnGrace = 2 * time.Minute
 )
 
@@ -29,9 +30,9 @@ type handOvers struct {
 }
 
 type handOver struct {
-	// has is what the machine last said that it covers, and heard is when.
-	has   forwards.Coverage
-	heard time.Time
+	// has is what the machine last said that it covers, and heard is when. asked is the time of the first question.
+	has          forwards.Coverage
+	asked, heard time.Time
 	// done says that others have all of that.
 	done bool
 }
@@ -52,7 +53,10 @@ func (h *handOvers) set(machine int, to handOver) {
 }
 
 func (h handOver) awaited(linked bool, now time.Time) bool {
-	return !h.done && (linked || now.Before(h.heard.Add(handOnGrace)))
+	if h.asked.IsZero() {
+		return linked
+	}
+	return !h.done && now.Sub(cmp.Or(h.heard, h.asked)) < handOnGrace
 }
 
 // stillHandingOn lists the drained machines whose forwards are not known to be safe.
@@ -77,25 +81,29 @@ func (n *Node) uncopied() string {
 
 func (n *Node) watchDrainedArchives(ctx context.Context) {
 	for sleep(ctx, handOnEvery) {
-		for _, machine := range n.stillHandingOn() {
-			n.followHandOver(ctx, machine)
+		for machine, m := range n.cfg.Host.Members() {
+			h, linked := n.handOvers.of(machine), n.cfg.Host.Linked(machine)
+			if m.Drained && !h.done && (linked || h.awaited(linked, time.Now())) {
+				n.handOvers.set(machine, n.followHandOver(ctx, machine, h))
+			}
 		}
 	}
 }
 
-func (n *Node) followHandOver(ctx context.Context, drained int) {
+func (n *Node) followHandOver(ctx context.Context, drained int, h handOver) handOver {
 	ctx, cancel := context.WithTimeout(ctx, archivePatience)
 	defer cancel()
+	h.asked = cmp.Or(h.asked, time.Now())
 	// Its archive grows while it holds a replica, so that is read first.
-	h, empty := n.handOvers.of(drained), replica.Held(n.cfg.Host.Status(), drained) == 0
+	empty := replica.Held(n.cfg.Host.Status(), drained) == 0
 	switch its, err := n.coverageOf(ctx, drained); {
 	case err != nil && (h.heard.IsZero() || n.cfg.Host.Linked(drained)):
-		return
+		return h
 	case err == nil && !its.Off:
 		h.has, h.heard = its.Coverage, time.Now()
 	}
 	h.done = empty && n.othersHave(ctx, h.has)
-	n.handOvers.set(drained, h)
+	return h
 }
 
 func (n *Node) othersHave(ctx context.Context, has forwards.Coverage) bool {

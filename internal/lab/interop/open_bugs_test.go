@@ -1,6 +1,7 @@
 package interop
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -64,5 +65,9 @@ func TestOpenBugCLNAnswersNoShutdownAfterACutAtItsLastTxComplete(t *testing.T) {
 	answered := func() bool { return s.tap.count(step{byPeer, lnwire.TypeShutdown}) > 0 }
 	gaveUp := func() bool { return s.tap.count(step{byHub, lnwire.TypeWarning}) > 0 } // which takes a minute
 	require.Eventually(t, func() bool { return answered() || gaveUp() }, 3*time.Minute, time.Second)
+	if strings.HasPrefix(s.cln().text("version", "getinfo", object{}), "v26.06-") { // The fault came with 26.06.11 and 26.12.
+		require.True(t, answered())
+		return
+	}
 	openbugs.Expect(t, "links-8", answered(), "a channel can be closed cooperatively")
 }
