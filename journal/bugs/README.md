@@ -610,6 +610,7 @@ Some earlier bugs have some of those names too. Those that are open are in [the 
 | [seeds-138279766](seeds-138279766-reorgs-doubled-a-penalty.md) | each reorg doubled the fee of a penalty on an HTLC |
 | [seeds-138280000](seeds-138280000-a-phone-crashes-as-two-channels-close.md) | a phone crashes when one channel freezes while another closes |
 | [seeds-138280356](seeds-138280356-a-renewal-spent-the-reserve.md) | a hub's reserve ran out, and a renewal had spent some of it |
+| [seeds-459001634](seeds-459001634-a-half-copied-channel.md) | a leaderless shard raised an alarm for a channel that a move had half copied |
 | [seeds-138280402](seeds-138280402-the-check-counted-a-fulfill-that-never-arrived.md) | the simulator counted a fulfill that never arrived |
 | [seeds-138280883](seeds-138280883-our-close-of-a-younger-channel-with-no-peer-storage.md) | a restored node loses its own force-close if the peer keeps no backup |
 | [seeds-138281351](seeds-138281351-the-check-takes-a-claim-for-lighter.md) | the simulator takes a claim for lighter than it is |

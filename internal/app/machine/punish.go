@@ -52,7 +52,7 @@ func (s Setup) punishOnce(ctx context.Context, log *slog.Logger) error {
 	woken := bell.New()
 	source := &countingSource{Source: server, answered: woken.Ring}
 	watcher := breach.New(breach.Config{
-		Replicas: stoppedReplicas{disk}, Chain: source, Ring: s.seed.Ring(s.Config.Consensus()), Curve: curve.NewBatch(),
+		Replicas: stoppedReplicas{disk}, Founded: s.Config.Shards, Chain: source, Ring: s.seed.Ring(s.Config.Consensus()), Curve: curve.NewBatch(),
 		Wake: woken.Ring, Meter: new(breach.Meter), Log: log,
 	})
 	watcher.Step(time.Now().Add(-breach.Grace)) // No leader is coming.

@@ -23,7 +23,7 @@ func (n *Node) Breaches() *breach.Meter { return &n.guard.meter }
 func (g *breachGuard) start(ctx context.Context, n *Node) {
 	woken := bell.New()
 	watcher := breach.New(breach.Config{
-		Replicas: replicas{n, ctx}, Chain: n.cfg.Chain, Ring: n.ring, Curve: curve.NewBatch(), Wake: woken.Ring, Meter: &g.meter, Log: n.cfg.Log,
+		Replicas: replicas{n, ctx}, Founded: n.cfg.Shards, Chain: n.cfg.Chain, Ring: n.ring, Curve: curve.NewBatch(), Wake: woken.Ring, Meter: &g.meter, Log: n.cfg.Log,
 	})
 	g.running.Go(func() {
 		ticker := time.NewTicker(breach.StepEvery)

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"harborlane.example/spliced/internal/base/codec"
+	"harborlane.example/spliced/internal/base/ln"
 	"harborlane.example/spliced/internal/contract/group"
 	"harborlane.example/spliced/internal/contract/keyspace"
 	"harborlane.example/spliced/internal/contract/slot"
@@ -65,6 +66,18 @@ func Serves(s interface{ Get(key []byte) []byte }, self group.Index, shards int)
 		p.Claims = foundingClaims(shards)
 	}
 	return p.working().of(self).slots()
+}
+
+// IsAnothers reads a group's rows, and reports whether a channel is another shard's. The group may then have only some of its rows.
+func IsAnothers(s interface{ Get(key []byte) []byte }, self group.Index, shards int, alias ln.ShortID) bool {
+	p, _ := loadPlacement(s)
+	if len(p.Claims) == 0 {
+		p.Claims = foundingClaims(shards)
+	}
+	dir := slot.NewDirectory(self, p.Claims.asMap(shards))
+	dir.ReadOldIDs = func(shard int) slot.OldIDs { return s.Get(keyspace.OldIDsKey(shard)) }
+	owner, ok := dir.OwnerOfID(alias)
+	return ok && owner != self
 }
 
 // member is what every group does about moves, whether or not it is a party to them.

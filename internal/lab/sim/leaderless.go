@@ -38,7 +38,7 @@ func (l *life) watchForBreaches() {
 		}
 	}
 	watcher = breach.New(breach.Config{
-		Replicas: replicas{l}, Chain: watcherSource{source{l}}, Ring: l.ring, Curve: curve.NewBatchFrom(rand.NewChaCha8([32]byte{})),
+		Replicas: replicas{l}, Founded: l.hub.shards, Chain: watcherSource{source{l}}, Ring: l.ring, Curve: curve.NewBatchFrom(rand.NewChaCha8([32]byte{})),
 		Wake: wake, Meter: new(breach.Meter), Log: slog.New(logger{l}),
 	})
 	var tick func()

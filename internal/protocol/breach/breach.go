@@ -41,9 +41,11 @@ type Replicas interface {
 // Config is all that a Watcher can reach.
 type Config struct {
 	Replicas Replicas
-	Chain    chain.Source
-	Ring     *keys.Ring
-	Curve    *curve.Batch
+	// Founded is the number of shards that the hub began with.
+	Founded int
+	Chain   chain.Source
+	Ring    *keys.Ring
+	Curve   *curve.Batch
 	// Wake asks for a Step soon. It is called from any goroutine, and must not block.
 	Wake  func()
 	Meter *Meter

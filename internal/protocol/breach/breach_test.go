@@ -2,6 +2,7 @@ package breach_test
 
 import (
 	"log/slog"
+	"slices"
 	"testing"
 	"time"
 
@@ -15,6 +16,7 @@ import (
 	"harborlane.example/spliced/internal/contract/group/grouptest"
 	"harborlane.example/spliced/internal/contract/keyspace"
 	"harborlane.example/spliced/internal/contract/op"
+	"harborlane.example/spliced/internal/contract/slot"
 	"harborlane.example/spliced/internal/crypto/curve"
 	"harborlane.example/spliced/internal/groupkit/blockcursor"
 	"harborlane.example/spliced/internal/lab/rig"
@@ -31,6 +33,9 @@ type scene struct {
 	hub          *rig.Node
 	cheat, other *rig.End
 
+	// The Watcher takes the rows for those of one shard of a hub that was founded with some.
+	shard   group.Index
+	founded int
 	rows    grouptest.Store
 	last    uint64
 	led     bool
@@ -44,12 +49,12 @@ type scene struct {
 
 func newScene(t *testing.T, o rig.Options) *scene {
 	w, hub, phones := rig.Star(t, 1, 2, o)
-	s := &scene{World: w, Source: w.Chain.Source(), hub: hub, cheat: phones[0], other: phones[1]}
+	s := &scene{World: w, Source: w.Chain.Source(), hub: hub, cheat: phones[0], other: phones[1], shard: group.Shard(0), founded: 1}
 	s.restart()
 	return s
 }
 
-func (s *scene) Shards() []group.Index      { return []group.Index{group.Shard(0)} }
+func (s *scene) Shards() []group.Index      { return []group.Index{s.shard} }
 func (s *scene) HasLeader(group.Index) bool { return s.led }
 
 func (s *scene) Read(_ group.Index, read func(group.Reader, uint64)) {
@@ -66,7 +71,7 @@ func (s *scene) Broadcast(tx *wire.MsgTx, done func(error)) {
 func (s *scene) restart() {
 	s.meter = new(breach.Meter)
 	s.watcher = breach.New(breach.Config{
-		Replicas: s, Chain: s, Ring: s.hub.Ring, Curve: curve.NewBatch(), Wake: func() { s.woken = true }, Meter: s.meter, Log: slog.New(slog.DiscardHandler),
+		Replicas: s, Founded: s.founded, Chain: s, Ring: s.hub.Ring, Curve: curve.NewBatch(), Wake: func() { s.woken = true }, Meter: s.meter, Log: slog.New(slog.DiscardHandler),
 	})
 }
 
@@ -322,6 +327,31 @@ func TestUndecodableRowsCostOnlyTheirOwnChannel(t *testing.T) {
 	s.watch(1)
 	s.requirePunished(revoked)
 	require.EqualValues(t, 1, s.meter.Unreadable.Load())
+}
+
+func TestAChannelThatAMoveHasHalfCopiedRaisesAnAlarmOnlyInItsOwnShard(t *testing.T) {
+	s := newScene(t, rig.Options{})
+	alias := s.cheat.Far.Alias
+	rig.Ask[op.Channel](s.hub, &op.Close{Channel: alias, Force: true})
+	s.Mine(1)
+	s.stopHub()
+	var keys []string
+	for key := range s.rows {
+		if of, isChannels := channel.AliasOfKey([]byte(key)); isChannels && of == alias {
+			keys = append(keys, key)
+		}
+	}
+	slices.Sort(keys)
+	for _, key := range keys[2:] {
+		delete(s.rows, key)
+	}
+	s.founded = 2
+	owner, _ := slot.NewDirectory(group.Shard(0), slot.Founding(s.founded)).OwnerOfID(alias)
+	for _, s.shard = range []group.Index{group.Shard(0), group.Shard(1)} {
+		s.restart()
+		s.watch(1)
+		require.Equal(t, s.shard == owner, s.meter.Unreadable.Load() == 1, "shard %d, and %d owns it", s.shard, owner)
+	}
 }
 
 func TestAnUndecodableCursorStopsNoPenalty(t *testing.T) {

@@ -13,6 +13,7 @@ import (
 	"harborlane.example/spliced/internal/chain"
 	"harborlane.example/spliced/internal/contract/group"
 	"harborlane.example/spliced/internal/groupkit/blockcursor"
+	"harborlane.example/spliced/internal/groupkit/move"
 	"harborlane.example/spliced/internal/protocol/channel"
 	"harborlane.example/spliced/internal/protocol/onchain"
 )
@@ -152,11 +153,20 @@ func (w *watch) try(alias ln.ShortID, do func()) {
 	if w.unreadable[alias] {
 		return
 	}
-	if err := contain(do); err != nil {
+	err := contain(do)
+	if err == nil {
+		return
+	}
+	delete(w.closes, alias)
+	if !w.isAnothers(alias) {
 		w.unreadable[alias] = true
-		delete(w.closes, alias)
 		w.Log.Error("a channel cannot be watched for revoked commitments", "group", w.shard, "channel", alias, "error", err)
 	}
+}
+
+// isAnothers reports whether a move may have left a channel half copied. The shard that owns it has all its rows, and watches it.
+func (w *watch) isAnothers(alias ln.ShortID) (is bool) {
+	return contain(func() { is = move.IsAnothers(w.env.Store, w.shard, w.Founded, alias) }) == nil && is
 }
 
 func (w *watch) ask(after chain.Cursor) {
