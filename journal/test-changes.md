@@ -971,7 +971,7 @@ A model that wrote none of them read these on 08fd08e5, and broke the product on
 | `TestTheOperatorCanSideWithAnOutvotedReplica` | New since 0.5.0. It overrode in another order than the manual's, and read one machine's rows. It now has both orders, and reads all three | It fails if the verdict is not cleared, and its neighbour fails if any override clears it. Both pass without the poll that `overruleVerdict` starts |
 | The simulator's `countsOnPrepaid` | **Looser than 0.5.0's, and rightly so,** since the node has always closed a phone with no reserve on this ground, whatever its wallet holds. It is still looser than the manual for a channel that holds a lease, and, as in 0.5.0, for an empty wallet on a channel that prepays nothing. It is unchanged | A node that ignores the lease passed the tests of `risk` and `deadlines`, and 62 of the channel's on fees and phones with no coin. `TestALeaseSparesAChannelTheCloseAheadOfARise` now fails with that. The simulator was not run |
 
-No second model has read these additions.
+Another model read these additions, and found them stricter than what they replaced.
 
 ## Equal events at the end of a page (trecord-2)
 
@@ -980,7 +980,7 @@ It now allows the hub's stream an equal event in a later message only as often a
 
 ## Waits and kills in the tests of the programs
 
-[flakes-21](bugs/flakes-21-tests-that-assume-a-quick-host.md) has the evidence. No limit, seed or workload changed, and no second model has read these yet.
+[flakes-21](bugs/flakes-21-tests-that-assume-a-quick-host.md) has the evidence. No limit, seed or workload changed.
 
 | Test | Change |
 | --- | --- |
@@ -989,3 +989,16 @@ It now allows the hub's stream an equal event in a later message only as often a
 | `TestAProcessThatCrashesWhileAnotherMachineIsGoneNeedsNoOperator` | The restarted machine has a higher priority |
 | That test, and those of zones and of a lone hub that becomes a cluster | They also check the books after opening. So the channels are open at both ends before the first fault |
 | `TestPhoneRestoredFromItsSeedGetsItsMoneyBack`, the test of a sealed wallet, and `awaitClosed` on btcd | They wait for the shard. The bounds in blocks are the same |
+
+A model that wrote none of them read these, and the changes of flakes-19, flakes-20, flakes-22 and trecord-2, without running them. It found the others as strict as before or the change justified, with these exceptions.
+
+| Test | Verdict |
+| --- | --- |
+| The two tests whose restarted machines have a higher priority | The same assertions, in an easier scene |
+| The log's power cuts | The same assertions and seeds, which now give other records |
+| The fixture of the forwards' archive | The same assertions, but it no longer appends while the writer runs |
+| `TestALookUpEndsThoughABlockComesBeforeEveryCall` | The same assertions, but it no longer calls `Next` in passing |
+| The walk-through | **Looser.** It mines until the first channel is confirmed, so it no longer shows that 3 blocks suffice |
+| `TestReadingGoesOnPastAnUrgentMark` | **Looser.** It masks the signal for the read that is not polled, which can still stall. The polled read has a stricter test |
+
+That reader did not see one later change: the expected failure links-8 now requires an answer from Core Lightning 26.06, which lacks that fault.
