@@ -62,7 +62,7 @@ func (n *Node) archiveGap(ctx context.Context, c *Cluster) string {
 	defer cancel()
 	var linked []int
 	for _, m := range c.Machines {
-		if m.Reachable {
+		if m.Reachable && !m.Drained { // A drained machine has had its wait.
 			linked = append(linked, m.Number)
 		}
 	}
