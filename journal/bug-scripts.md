@@ -70,3 +70,7 @@ The first row is of two runs. After 30 tests had passed, another program used up
 | shards-3 | Its 15th export took 20.4 s, where it allows 20 | The cores were starved. Each export reads the payments made during the earlier ones, so its time grows. On one shared core each, the case failed at its 18th export with 22.9 s, and **its control, which has no move, failed at its 19th with 22.3 s.** No export was refused, as the bug's were. Alone on three cores it held, with 5.4 s at most |
 | strain-7 | No scene: a settlement of 900 channels was not sent within 30 s | Probably the same. That run's logs were not kept. On one shared core the first settlement took 17 s and the later ones 3 s or less, and the merchant stayed connected. Alone on three cores it held |
 | `TestOpenBugCLNAnswersNoShutdownAfterACutAtItsLastTxComplete`, with `090f4b0e6` | "links-8 no longer shows": the channel closed cooperatively | The test expects a fault that this commit does not have. By its source, Core Lightning has held back its `shutdown` for an open splice only since 26.06.11 and 26.12. With 26.12.1 it is the expected failure |
+
+### On the release's last code
+
+On e2a0f0fd, all 37 of 0.5.0's cases held again. Of the 94 tests with btcd, lnd and Core Lightning, 91 passed and 3 were expected failures. 0.4.0's scripts were not played again.

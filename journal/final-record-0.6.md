@@ -86,3 +86,9 @@ Each of these forgeries was made in the record of seed 689258054, and its judge 
 | Every search of forwards is empty, with one gap for all time | 966 | Losing one machine leaves a search complete. The check's README admits this one |
 
 By reading, the check also has no vault, tower or offer, which its README does not say. It exports and lists payments only at rest, sends no attempt token, and leaves `forwards/` in place when it empties a disk.
+
+## After the last change
+
+The same programs were run on e2a0f0fd, the release's last change to code, and every one held: `go run ./check` (seed 162404270), the recorder (1278861968), the elections (2170076825), the vault's rollback (782453433), the replacement of every disk (4009596521) and the broken wait.
+
+The simulator played 2,100 fresh seeds of 179c2856 in twenty minutes, three quarters of them in a random corner. [One failed](bugs/seeds-459001634-a-half-copied-channel.md), and is fixed.
