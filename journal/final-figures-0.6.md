@@ -103,4 +103,19 @@ The kernel's charge to the disk is six times what lnd wrote at 256 in flight, an
 
 ## Not measured
 
-`rush.toml` was not compared with 0.5.0 at equal load, so the only latencies of the two at one load are those under faults. Nothing ran with IFMA or across hosts.
+Nothing ran with IFMA or across hosts.
+
+## The rush
+
+These are alternating runs of `rush.toml --hub-cores 6 --load 1.2`, in their order. 0.6.0 is 693362b3 here, which has all of the release's code. Every audit was exact.
+
+| Hub | Seed | Verdict | us | Clear median, ms | p99 clear / splicing, ms | Failed payments | Wait, s |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 0.5.0 | 75953 | **Failed** | 782 | 12,252 | Infinite / infinite | 202,238 | 501 |
+| 0.6.0 | 77146 | **Failed** | 549 | 419 | 1,042 / 1,020 | 0 | 18 |
+| 0.5.0 | 71536 | Passed | 526 | 362 | 786 / 763 | 0 | 1 |
+| 0.6.0 | 74443 | **Failed** | 483 | 344 | 1,330 / 1,445 | 0 | 62 |
+| 0.5.0 | 77943 | **Failed** | 525 | 494 | 9,027 / 6,401 | 0 | 218 |
+| 0.6.0 | 64035 | **Failed** | 487 | 495 | 7,204 / 7,693 | 0 | 361 |
+
+**The aim of 0.7 times the median and the p99 is missed.** The best medians are 344 against 362 ms. The p99 follows the wait for the host, and only 0.5.0 had a quiet run. That was also the only pass, so these runs do not rule out a worse tail in 0.6.0.
