@@ -21,12 +21,12 @@ type release struct {
 	format  int
 }
 
-var releasedFormats = map[string]int{"c30e0fd": 4, "5e3de31": 5, "3576d47a": 6, oldestPeer: 7, lastRelease: 8}
+var releasedFormats = map[string]int{"c30e0fd": 4, "5e3de31": 5, "3576d47a": 6, oldestPeer: 7, "fe792340": 8, lastRelease: 9}
 
 // This program talks to the releases from oldestPeer on, and shares a cluster with lastRelease.
 const (
 	oldestPeer  = "7a9505e0"
-	lastRelease = "fe792340"
+	lastRelease = "adab0879"
 )
 
 func pinnedData(format int) string { return fmt.Sprint("testdata/format", format) }
@@ -83,7 +83,7 @@ func (r release) mixed(t *testing.T, test func(t *testing.T, hubProgram, phonePr
 }
 
 func TestReleasesFinishWhatWasUnderWay(t *testing.T) {
-	withReleases(t, []string{oldestPeer, lastRelease}, func(t *testing.T, old release) {
+	withReleases(t, []string{oldestPeer, "fe792340", lastRelease}, func(t *testing.T, old release) {
 		old.mixed(t, func(t *testing.T, hubProgram, phoneProgram string) {
 			newMidway(t, hubProgram, phoneProgram).finish(pinnedData(old.format))
 		})
@@ -91,7 +91,7 @@ func TestReleasesFinishWhatWasUnderWay(t *testing.T) {
 }
 
 func TestReleasesShareAChannelFromOpenToClose(t *testing.T) {
-	withReleases(t, []string{oldestPeer, lastRelease}, func(t *testing.T, old release) {
+	withReleases(t, []string{oldestPeer, "fe792340", lastRelease}, func(t *testing.T, old release) {
 		old.mixed(t, func(t *testing.T, hubProgram, phoneProgram string) {
 			l := beginMixed(t, hubProgram, phoneProgram)
 			l.run(l.payInvoices, l.keysend, l.holdInvoices, l.wake, l.standardSplice, l.orderedSettlement, l.close, l.withdraw)

@@ -50,8 +50,8 @@ func TestRevokingATokenCancelsItsSplicesAndRotatingItDoesNot(t *testing.T) {
 	require.Equal(t, map[string]string{"": "queued", "limited": "cancelled", "unlimited": "cancelled", "spared": "cancelled"}, statuses())
 }
 
-func TestAKeyFromTheLastReleaseIsOneCallWhicheverTokenRepeatsIt(t *testing.T) {
-	withReleases(t, []string{lastRelease}, func(t *testing.T, old release) {
+func TestAKeyFromAReleaseThatSharedKeysIsOneCallWhicheverTokenRepeatsIt(t *testing.T) {
+	withReleases(t, []string{"fe792340"}, func(t *testing.T, old release) {
 		const methods = "Withdraw,OpenChannels,Keysend,CreateInvoice,SpliceOut"
 		w, ctx := clitest.NewWorld(t), t.Context()
 		peer := w.InitNode("peer", 1, "--hub", "--shards", "1", "--settle-every", "never", "--listen", clitest.FreeAddrs(1))[0]

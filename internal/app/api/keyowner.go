@@ -47,7 +47,7 @@ func ownKey(ctx context.Context, n *node.Node, caller config.Scope, request prot
 	case key == "" || owner == string(config.Admin):
 		return ctx, nil
 	}
-	ctx, stored, err := n.StoredKey(ctx, owner, key, keyKind(request))
+	stored, err := n.StoredKey(ctx, owner, key, keyKind(request))
 	message.Set(field, protoreflect.ValueOfString(stored))
 	return ctx, err
 }

@@ -10,7 +10,6 @@ import (
 	"slices"
 	"time"
 
-	"harborlane.example/spliced/internal/base/format"
 	"harborlane.example/spliced/internal/contract/group"
 	"harborlane.example/spliced/internal/groupkit/forwards"
 )
@@ -31,16 +30,12 @@ func (n *Node) CheckedCluster(ctx context.Context) Cluster {
 	return c
 }
 
-// coverageOf asks a machine which forwards it has. One of 0.5.0 that keeps no history hangs up, and must not stop its own upgrade.
+// coverageOf asks a machine which forwards it has.
 func (n *Node) coverageOf(ctx context.Context, machine int) (*forwards.Found, error) {
 	if !n.cfg.Host.Linked(machine) {
 		return nil, net.ErrClosed
 	}
-	found, err := n.searchArchive(ctx, machine, noEntries)
-	if newest := n.cfg.Host.Version(machine).Newest; err != nil && ctx.Err() == nil && newest != 0 && newest < format.Number(format.DeclinedSearches) {
-		return &forwards.Found{Off: true}, nil
-	}
-	return found, err
+	return n.searchArchive(ctx, machine, noEntries)
 }
 
 // coverages returns the answers of the machines that keep a history, and lists those that gave none. Any of them may have the only copy.

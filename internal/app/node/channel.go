@@ -9,7 +9,6 @@ import (
 
 	"github.com/btcsuite/btcd/txscript/v2"
 
-	"harborlane.example/spliced/internal/base/format"
 	"harborlane.example/spliced/internal/base/ln"
 	"harborlane.example/spliced/internal/contract/group"
 	"harborlane.example/spliced/internal/contract/op"
@@ -115,7 +114,7 @@ func (n *Node) checkClosingScript(r *op.Close) error {
 	case n.cfg.Coordinator:
 		return &op.Error{Code: op.Unsupported, Field: "address", Message: "a hub closes to its own wallet"}
 	}
-	return cmp.Or(n.checkAllowed(r.Script), needs(format.CloseAddresses, "address"))
+	return n.checkAllowed(r.Script)
 }
 
 // ListChannels lists matching channels in order of alias, asking only shards that can hold one.

@@ -4,8 +4,6 @@ import (
 	"context"
 	"slices"
 
-	"harborlane.example/spliced/internal/base/format"
-	"harborlane.example/spliced/internal/contract/group"
 	"harborlane.example/spliced/internal/contract/op"
 )
 
@@ -18,12 +16,6 @@ type CheckedInvoice struct {
 
 // CheckInvoice is GetInvoice that also asks every shard whether the payment could yet be lost.
 func (n *Node) CheckInvoice(ctx context.Context, r *op.GetInvoice) (*CheckedInvoice, error) {
-	switch has, err := n.clusterHas(ctx, format.InvoiceFinality, group.Control); {
-	case err != nil:
-		return nil, err
-	case !has:
-		return nil, &op.Error{Code: op.Unsupported, Field: "check_final", Message: "needs the cluster's upgrade to be finalized"}
-	}
 	inv, err := n.GetInvoice(ctx, r)
 	if err != nil || inv.Status != op.InvoicePaid {
 		return &CheckedInvoice{Invoice: inv}, err

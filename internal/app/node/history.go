@@ -6,33 +6,21 @@ import (
 
 	"harborlane.example/spliced/internal/app/timeline"
 	"harborlane.example/spliced/internal/base/codec"
-	"harborlane.example/spliced/internal/base/format"
 	"harborlane.example/spliced/internal/bolt/invoice"
 	"harborlane.example/spliced/internal/contract/group"
 	"harborlane.example/spliced/internal/contract/op"
 )
 
-// needs refuses a field that the other machines of a cluster could not read yet.
-func needs(feature format.Feature, field string) error {
-	if format.Has(feature) {
-		return nil
-	}
-	return &op.Error{Code: op.Unsupported, Field: field, Message: "cannot be used until the cluster's upgrade is finalized"}
-}
-
 // checkLabel checks the description of a payment on chain.
 func checkLabel(description string) error {
-	switch {
-	case description == "":
-		return nil
-	case len(description) > invoice.MaxDescription:
+	if len(description) > invoice.MaxDescription {
 		return op.BadField("description", "has %d bytes, and the limit is %d", len(description), invoice.MaxDescription)
 	}
-	return needs(format.Timeline, "description")
+	return nil
 }
 
 func (n *Node) keepsHistory() bool {
-	return !n.cfg.Coordinator && n.cfg.Shards == 1 && format.Has(format.Timeline)
+	return !n.cfg.Coordinator && n.cfg.Shards == 1
 }
 
 // History lists all that has changed a wallet's money, newest first.

@@ -3,16 +3,12 @@ package node
 import (
 	"context"
 
-	"harborlane.example/spliced/internal/base/format"
 	"harborlane.example/spliced/internal/contract/group"
 	"harborlane.example/spliced/internal/contract/op"
 )
 
-// HistoryID returns the id of the node's history. That is empty on a cluster whose format has none.
+// HistoryID returns the id of the node's history.
 func (n *Node) HistoryID(ctx context.Context) (*op.HistoryID, error) {
-	if has, err := n.clusterHas(ctx, format.HistoryID, group.Control); !has {
-		return &op.HistoryID{}, err
-	}
 	h, err := call[op.HistoryID](ctx, n, group.Control, &op.GetHistoryID{})
 	return h, unheard(err)
 }

@@ -6,7 +6,6 @@ import (
 	"context"
 	"slices"
 
-	"harborlane.example/spliced/internal/base/format"
 	"harborlane.example/spliced/internal/base/ln"
 	"harborlane.example/spliced/internal/contract/group"
 	"harborlane.example/spliced/internal/contract/op"
@@ -14,9 +13,6 @@ import (
 
 // inFlight lists the HTLCs of a hash, or if that is zero of all the payments that are on some channels. Each payment's incoming ones come first.
 func (n *Node) inFlight(ctx context.Context, hash ln.Hash, channels []ln.ShortID) *op.HTLCs {
-	if !format.Has(format.SupportQueries) {
-		return &op.HTLCs{Incomplete: true}
-	}
 	hashes, incomplete := []ln.Hash{hash}, false
 	if len(channels) > 0 {
 		there := n.listHTLCs(ctx, &op.ListHTLCs{Channels: channels})

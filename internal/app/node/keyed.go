@@ -69,7 +69,7 @@ func (n *Node) storeBinding(ctx context.Context, b *op.BindKey) (*op.Bound, erro
 
 func (n *Node) storeBindingOn(ctx context.Context, shard group.Index, b *op.BindKey) (*op.Bound, error) {
 	bound, err := call[op.Bound](ctx, n, shard, b)
-	return bound, cmp.Or(checkSharing(ctx), unheard(err))
+	return bound, unheard(err)
 }
 
 // unheard is for the failure of a step before a keyed call, which cannot say that the key has done nothing.
@@ -93,9 +93,6 @@ func callKeyedUntil[A any](ctx context.Context, n *Node, arrived, until time.Tim
 		return nil, obstacle
 	}
 	why = cmp.Or(EndedHistory(ctx), why)
-	if err := checkSharing(ctx); err != nil {
-		return nil, err
-	}
 	c := n.refusals.Begin(request, arrived, why)
 	c.Expire(until)
 	if refusals, named := refusal.Attempt(ctx); named {

@@ -3,7 +3,6 @@ package node
 import (
 	"context"
 
-	"harborlane.example/spliced/internal/base/format"
 	"harborlane.example/spliced/internal/contract/op"
 )
 
@@ -24,14 +23,9 @@ func (k KeyKind) bindingName(key string) string {
 	return key
 }
 
-type sharingKey struct{}
-
-// StoredKey returns the name under which a token other than the admin's uses a key, and the context for its call.
-// A key that any token used before format.OwnKeys stays shared for good, so that its retry finds the first call.
-func (n *Node) StoredKey(ctx context.Context, owner, key string, kind KeyKind) (context.Context, string, error) {
-	if has, err := n.clusterHas(ctx, format.OwnKeys, n.shardOf([]byte(kind.bindingName(key)))); !has {
-		return context.WithValue(ctx, sharingKey{}, true), key, err
-	}
+// StoredKey returns the name under which a token other than the admin's uses a key.
+// A key that any token used before format 9 stays shared for good, so that its retry finds the first call.
+func (n *Node) StoredKey(ctx context.Context, owner, key string, kind KeyKind) (string, error) {
 	owned := op.OwnedKey(owner, key)
 	plain := &op.GetKeyUse{Key: kind.bindingName(key)}
 	if kind == OpeningKeys {
@@ -39,26 +33,17 @@ func (n *Node) StoredKey(ctx context.Context, owner, key string, kind KeyKind) (
 	}
 	use, err := n.keyUse(ctx, plain)
 	if err != nil || !use.Shared {
-		return ctx, owned, err
+		return owned, err
 	}
 	// A call that the finalizing overtook can leave a twin, after its retry has begun under the owned name.
 	use, err = n.keyUse(ctx, &op.GetKeyUse{Key: kind.bindingName(owned)})
 	if err != nil || use.Owned {
-		return ctx, owned, err
+		return owned, err
 	}
-	return ctx, key, nil
+	return key, nil
 }
 
 func (n *Node) keyUse(ctx context.Context, q *op.GetKeyUse) (*op.KeyUse, error) {
 	use, err := call[op.KeyUse](ctx, n, n.shardOf([]byte(q.Key)), q)
 	return use, unheard(err)
-}
-
-// checkSharing fails a call that took its key for shared, and may have bound it too late for that. Its retry would not find its
-// work, so it must begin none. A machine that has heard from a finalized shard is finalized itself, so the check follows the binding.
-func checkSharing(ctx context.Context) error {
-	if ctx.Value(sharingKey{}) != nil && format.Has(format.OwnKeys) {
-		return op.Errorf(op.NoAnswer, "the cluster's upgrade was finalized during the call; repeat it with the same key")
-	}
-	return nil
 }

@@ -6,7 +6,6 @@ import (
 	"crypto/rand"
 	"time"
 
-	"harborlane.example/spliced/internal/base/format"
 	"harborlane.example/spliced/internal/base/ln"
 	"harborlane.example/spliced/internal/bolt/bolt12"
 	"harborlane.example/spliced/internal/bolt/lnwire"
@@ -17,11 +16,9 @@ import (
 
 var errIssuesNoOffers = op.Errorf(op.Unsupported, "only a wallet with one shard issues offers")
 
-func (n *Node) issuesOffers() bool { return n.keepsPolicy() && format.Has(format.BlindedForwards) }
-
 // CreateOffer makes a BOLT 12 offer whose one path begins at the hub of the policy for receiving.
 func (n *Node) CreateOffer(ctx context.Context, r *op.CreateOffer) (*op.Offer, error) {
-	if !n.issuesOffers() {
+	if !n.keepsPolicy() {
 		return nil, errIssuesNoOffers
 	}
 	request := *r
@@ -41,7 +38,7 @@ func (n *Node) CreateOffer(ctx context.Context, r *op.CreateOffer) (*op.Offer, e
 
 // ListOffers includes those that are withdrawn or have expired.
 func (n *Node) ListOffers(ctx context.Context, r *op.ListOffers) (*op.Offers, error) {
-	if !n.issuesOffers() {
+	if !n.keepsPolicy() {
 		return new(op.Offers), nil
 	}
 	return call[op.Offers](ctx, n, group.Shard(0), r)
@@ -49,7 +46,7 @@ func (n *Node) ListOffers(ctx context.Context, r *op.ListOffers) (*op.Offers, er
 
 // WithdrawOffer has further requests refused. An invoice that is out can be paid until it expires.
 func (n *Node) WithdrawOffer(ctx context.Context, r *op.WithdrawOffer) (*op.Offer, error) {
-	if !n.issuesOffers() {
+	if !n.keepsPolicy() {
 		return nil, errIssuesNoOffers
 	}
 	return call[op.Offer](ctx, n, group.Shard(0), r)
@@ -57,7 +54,7 @@ func (n *Node) WithdrawOffer(ctx context.Context, r *op.WithdrawOffer) (*op.Offe
 
 // answerOffer is the messenger's Answer.
 func (n *Node) answerOffer(ctx context.Context, request, pathID []byte) (_ onion.Content, answered bool) {
-	if !n.issuesOffers() {
+	if !n.keepsPolicy() {
 		return onion.Content{}, false
 	}
 	answer, err := call[op.OfferAnswer](ctx, n, group.Shard(0), &op.AnswerOffer{Request: request, PathID: pathID})
@@ -72,9 +69,6 @@ func (n *Node) answerOffer(ctx context.Context, request, pathID []byte) (_ onion
 
 // postMessage is the messenger's Post.
 func (n *Node) postMessage(ctx context.Context, wallet ln.NodeID, order ln.ShortID, m *lnwire.OnionMessage) (taken bool) {
-	if !format.Has(format.BlindedForwards) {
-		return false
-	}
 	_, err := call[op.Done](ctx, n, n.shardOf(wallet[:]), &op.PostMessage{Peer: wallet, Order: order, PathKey: m.PathKey, Packet: m.Packet})
 	return err == nil
 }

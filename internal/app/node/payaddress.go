@@ -11,7 +11,6 @@ import (
 	"strings"
 	"time"
 
-	"harborlane.example/spliced/internal/base/format"
 	"harborlane.example/spliced/internal/base/ln"
 	"harborlane.example/spliced/internal/contract/op"
 	"harborlane.example/spliced/internal/groupkit/refusal"
@@ -87,9 +86,6 @@ func (n *Node) PayAddress(ctx context.Context, r *PayAddress) (*AddressPayment, 
 
 // saltOf is a bill as its key's binding stores it: the invoice, and on a second line the rest as JSON.
 func saltOf(bill *lnurl.Bill) ([]byte, error) {
-	if !format.Has(format.SuccessActions) {
-		return []byte(bill.Invoice), nil
-	}
 	rest, err := json.Marshal(bill)
 	return fmt.Appendf(nil, "%s\n%s", destination.Classify(bill.Invoice).Text, rest), err
 }

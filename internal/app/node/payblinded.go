@@ -4,23 +4,16 @@ import (
 	"context"
 	"slices"
 
-	"harborlane.example/spliced/internal/base/format"
 	"harborlane.example/spliced/internal/base/ln"
 	"harborlane.example/spliced/internal/contract/op"
 )
 
 var (
-	errBlindedUpgrade = op.Errorf(op.Unsupported, "offers and blinded paths can be paid once the cluster's upgrade has been finalized")
-	errBlindedHub     = op.Errorf(op.Unsupported, "the payee is behind blinded paths, and the hub does not pay to those; it needs a newer release")
+	errBlindedHub = op.Errorf(op.Unsupported, "the payee is behind blinded paths, and the hub does not pay to those; it needs a newer release")
 )
 
 // addPaths has a payment go to blinded paths, and lists the channels at which it may begin without a search.
 func (n *Node) addPaths(ctx context.Context, pay *op.Pay, paths []ln.PaymentPath) error {
-	if has, err := n.clusterHas(ctx, format.BlindedPayments, n.shardOf(pay.Hash[:])); err != nil {
-		return err
-	} else if !has {
-		return errBlindedUpgrade
-	}
 	pay.Paths, pay.Hints = paths[:min(len(paths), ln.MaxPaymentPaths)], nil
 	var starts []ln.NodeID
 	for _, p := range pay.Paths {

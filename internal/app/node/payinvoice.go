@@ -8,7 +8,6 @@ import (
 	"strings"
 	"time"
 
-	"harborlane.example/spliced/internal/base/format"
 	"harborlane.example/spliced/internal/base/ln"
 	"harborlane.example/spliced/internal/bolt/bip21"
 	"harborlane.example/spliced/internal/bolt/invoice"
@@ -182,7 +181,7 @@ func (n *Node) payFor(ctx context.Context, r *PayInvoice) (*op.Pay, error) {
 		return pay, n.addPaths(ctx, pay, inv.Paths)
 	}
 	short, err := n.usesShortOnions(ctx)
-	pay.ShortOnion, pay.LocalRelay = short && inv.TakesShortOnions(), short && format.Has(format.LocalRelays)
+	pay.ShortOnion, pay.LocalRelay = short && inv.TakesShortOnions(), short
 	pay.LocalOnion = pay.ShortOnion && inv.TakesLocalOnions()
 	if err == nil {
 		pay.Outlets, err = n.outlets(ctx, pay)

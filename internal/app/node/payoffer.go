@@ -8,7 +8,6 @@ import (
 	"fmt"
 	"unicode/utf8"
 
-	"harborlane.example/spliced/internal/base/format"
 	"harborlane.example/spliced/internal/base/ln"
 	"harborlane.example/spliced/internal/bolt/bolt12"
 	"harborlane.example/spliced/internal/bolt/lnwire"
@@ -134,11 +133,6 @@ func (n *Node) payForOffer(ctx context.Context, inv *bolt12.Invoice) (*op.Pay, e
 // requestInvoice returns the text of an invoice that can be paid. The request depends only on the seed and on name, so an
 // issuer that remembers it gives even a restored node the same invoice again.
 func (n *Node) requestInvoice(ctx context.Context, r *PayOffer, offer *bolt12.Offer, most ln.Msat, name []byte) ([]byte, error) {
-	if has, err := n.clusterHas(ctx, format.OnionMessages, n.shardOf(name)); err != nil {
-		return nil, err
-	} else if !has {
-		return nil, errBlindedUpgrade
-	}
 	if !offer.Expires.IsZero() {
 		if err := n.checkExpiry("offer", offer.Expires); err != nil {
 			return nil, err

@@ -8,7 +8,6 @@ import (
 	"slices"
 	"time"
 
-	"harborlane.example/spliced/internal/base/format"
 	"harborlane.example/spliced/internal/base/ln"
 	"harborlane.example/spliced/internal/bolt/invoice"
 	"harborlane.example/spliced/internal/bolt/lsps"
@@ -36,7 +35,7 @@ type ReceivingSet struct {
 }
 
 func (n *Node) keepsPolicy() bool {
-	return !n.cfg.Coordinator && len(n.slots().Owners()) == 1 && format.Has(format.StandingOrders)
+	return !n.cfg.Coordinator && len(n.slots().Owners()) == 1
 }
 
 // SetReceiving stores the policy even if the hub is away. The node tells the hub when it next connects.
@@ -183,11 +182,8 @@ func (n *Node) checkPrice(ctx context.Context, amount ln.Msat, p *Purchase, room
 
 // RequestInvoice fetches an invoice from a wallet, and checks that it is the one that was asked for.
 func (n *Node) RequestInvoice(ctx context.Context, r *op.RequestInvoice) (*op.RequestedInvoice, error) {
-	switch {
-	case !n.cfg.Coordinator:
+	if !n.cfg.Coordinator {
 		return nil, op.Errorf(op.Unsupported, "only a hub asks its wallets for invoices")
-	case !format.Has(format.StandingOrders):
-		return nil, op.Errorf(op.Unsupported, "the hub's upgrade has not been finalized")
 	}
 	if err := cmp.Or(n.checkPeer("node_id", r.Peer), checkAmount("amount_msat", r.Amount, 1)); err != nil {
 		return nil, err

@@ -4,9 +4,7 @@ import (
 	"context"
 	"time"
 
-	"harborlane.example/spliced/internal/base/format"
 	"harborlane.example/spliced/internal/base/ln"
-	"harborlane.example/spliced/internal/contract/group"
 	"harborlane.example/spliced/internal/contract/op"
 	"harborlane.example/spliced/internal/money/ledger"
 )
@@ -39,12 +37,6 @@ func (r *Report) VBytesPerSplice() float64 { return float64(r.Weight) / 4 / floa
 
 // Report reads all the books, as an export does.
 func (n *Node) Report(ctx context.Context, period *ReportPeriod) (*Report, error) {
-	switch has, err := n.clusterHas(ctx, format.SupportQueries, group.Control); {
-	case err != nil:
-		return nil, err
-	case !has:
-		return nil, op.Errorf(op.Unsupported, "a report needs the cluster's upgrade to be finalized")
-	}
 	r := &Report{}
 	_, err := n.ExportBooks(ctx, func(e *ledger.Entry) error {
 		if period.has(e.At) {

@@ -1,7 +1,6 @@
 package node
 
 import (
-	"context"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -26,13 +25,5 @@ func TestARevocationStopsASpliceThatIsStillOnItsWay(t *testing.T) {
 		require.NoError(t, err)
 		require.Empty(t, made)
 		require.NoError(t, errOf(admin.RequestSplice(ctx, &op.RequestSplice{Key: "k", Channel: request.Channel, Amount: request.Amount})))
-	})
-}
-
-func TestACallThatTookItsKeyForSharedBeginsNothingOnceTheUpgradeIsFinal(t *testing.T) {
-	onStage(t, func(s *stage) {
-		m, keysend := s.machine(), &Keysend{Key: "k", Payee: s.phone.ID, Amount: 1000}
-		require.True(t, hasCode(errOf(m.Keysend(context.WithValue(s.t.Context(), sharingKey{}, true), keysend)), op.NoAnswer))
-		require.True(t, hasCode(errOf(m.GetPaymentByKey(s.t.Context(), &op.FindKey{Key: "k"})), op.NotFound))
 	})
 }

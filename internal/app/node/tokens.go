@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"harborlane.example/spliced/internal/app/auditlog"
-	"harborlane.example/spliced/internal/base/format"
 	"harborlane.example/spliced/internal/contract/group"
 	"harborlane.example/spliced/internal/contract/op"
 )
@@ -22,12 +21,6 @@ func (n *Node) CreateToken(ctx context.Context, r *op.CreateToken) (*op.Token, e
 
 // Token returns a named token, whether or not it is in force.
 func (n *Node) Token(ctx context.Context, name string) (*op.Token, error) {
-	switch has, err := n.clusterHas(ctx, format.TokenRotation, group.Control); {
-	case err != nil:
-		return nil, err
-	case !has:
-		return nil, op.Errorf(op.Unsupported, "tokens can be rotated only after `spliced cluster finalize`")
-	}
 	return call[op.Token](ctx, n, group.Control, &op.GetToken{Name: name})
 }
 

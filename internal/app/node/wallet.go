@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 
-	"harborlane.example/spliced/internal/base/format"
 	"harborlane.example/spliced/internal/base/ln"
 	"harborlane.example/spliced/internal/contract/group"
 	"harborlane.example/spliced/internal/contract/op"
@@ -13,9 +12,6 @@ import (
 
 // NewAddress returns an unused script of the on-chain wallet.
 func (n *Node) NewAddress(ctx context.Context, r *op.NewAddress) (*op.Address, error) {
-	if err := needs(format.CurrentAddress, "current"); r.Current && err != nil {
-		return nil, err
-	}
 	if n.cfg.Birth != 0 {
 		if err := n.checkAddressesRead(ctx); err != nil {
 			return nil, err

@@ -4,7 +4,7 @@ package release
 import "runtime/debug"
 
 // Number is the newest heading of CHANGELOG.md.
-const Number = "0.6.0"
+const Number = "0.7.0"
 
 // Version is Number, followed by the commit that the program was built from if the build recorded it.
 func Version() string {

@@ -2,8 +2,6 @@ package lnwire
 
 import (
 	"slices"
-
-	"harborlane.example/spliced/internal/base/format"
 )
 
 // Feature is a pair of BOLT 9 bits, named by the even one, which means "required".
@@ -87,34 +85,10 @@ type Features []byte
 
 // Offered returns what we put in init.
 func Offered() Features {
-	features := Features(nil).
+	return Features(nil).
 		Require(DataLossProtect, VarOnion, StaticRemoteKey, PaymentSecret, ChannelType).
-		Offer(BasicMPP, LargeChannels, Anchors, AnySegwit, Quiesce, ProvideStorage, ScidAlias, ZeroConf, Keysend, Splice, Settlements, PrepaidClaims, SharedFee, Resets, Lingering, Allowances, Withdrawals, ClaimWindow, BatchedPayouts, FixedKeys, LocalOnions, GivesDraftScripts, SpliceOnArrival, QueuedPushes, SmallReserve)
-	if format.Has(format.TowerKeys) {
-		features = features.Offer(TowerKeys)
-	}
-	if format.Has(format.DelayedRefunds) {
-		features = features.Offer(DelayedRefunds)
-	}
-	if format.Has(format.StandingOrders) {
-		features = features.Offer(StandingOrders)
-	}
-	if format.Has(format.PreimageNotices) {
-		features = features.Offer(PreimageNotices)
-	}
-	if format.Has(format.BlindedPayments) {
-		features = features.Offer(BlindedRelays)
-	}
-	if format.Has(format.BlindedForwards) {
-		features = features.Offer(RouteBlinding)
-	}
-	if format.Has(format.LocalRelays) {
-		features = features.Offer(LocalRelays)
-	}
-	if format.Has(format.OnionMessages) {
-		features = features.Offer(OnionMessages, MessageRouting)
-	}
-	return features
+		Offer(BasicMPP, LargeChannels, Anchors, AnySegwit, Quiesce, ProvideStorage, ScidAlias, ZeroConf, Keysend, Splice, Settlements, PrepaidClaims, SharedFee, Resets, Lingering, Allowances, Withdrawals, ClaimWindow, BatchedPayouts, FixedKeys, LocalOnions, GivesDraftScripts, SpliceOnArrival, QueuedPushes, SmallReserve).
+		Offer(TowerKeys, DelayedRefunds, StandingOrders, PreimageNotices, BlindedRelays, RouteBlinding, LocalRelays, OnionMessages, MessageRouting)
 }
 
 // AnchorChannel returns the channel_type that we use. Add ScidAlias to it with Require.

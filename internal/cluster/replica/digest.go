@@ -6,7 +6,6 @@ import (
 	"slices"
 	"time"
 
-	"harborlane.example/spliced/internal/base/format"
 	"harborlane.example/spliced/internal/cluster/replica/core"
 	"harborlane.example/spliced/internal/cluster/store"
 )
@@ -48,7 +47,7 @@ func (h *Host) keepComparing() {
 				ticker.Reset(h.cfg.CompareEvery)
 			}
 		case <-ticker.C:
-			if next := h.leadAfter(last); next != nil && format.Has(format.ReplicaDigests) {
+			if next := h.leadAfter(last); next != nil {
 				last = next
 				h.worker(*next).Resume(core.Chore(func(c *core.Core) { c.Compare(*next) }))
 			}

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"encoding/binary"
 
-	"harborlane.example/spliced/internal/base/format"
 	"harborlane.example/spliced/internal/base/ln"
 	"harborlane.example/spliced/internal/bolt/lnwire"
 )
@@ -82,7 +81,7 @@ func ToStore(origin, onion []byte) (storedOrigin, storedOnion []byte) {
 
 // Rebuildable reports whether an offer's onion is one that we have built, and that its payment can build again.
 func Rebuildable(origin []byte) bool {
-	return len(origin) > 0 && (origin[0] == OriginPayment || IsPart(origin)) && format.Has(format.OnionSeeds)
+	return len(origin) > 0 && (origin[0] == OriginPayment || IsPart(origin))
 }
 
 // Forward is what the origin of a forward says in every stored format: the incoming HTLC, and how its amount is divided.

@@ -70,7 +70,7 @@ var (
 // Idempotency.
 var (
 	Bindings        = owned("hb", hashOfRest) // idempotency key, as op.OwnedKey names it
-	SharedBindings  = owned("k", hashOfRest)  // an idempotency key from before format.OwnKeys, which all tokens share
+	SharedBindings  = owned("k", hashOfRest)  // an idempotency key from before format 9, which all tokens share
 	TwinBindings    = shared("k\x01")         // SHA-512 of an idempotency key, in hex
 	KeysendTags     = owned("hy", hashOfRest) // ln.KeysendTag
 	Refusals        = shared("Rf")            // 'b', 'i' or 'k', idempotency key

@@ -5,7 +5,7 @@ import (
 	"harborlane.example/spliced/internal/base/ln"
 )
 
-// GetCapital asks a shard for its Capital. It needs format.SupportQueries.
+// GetCapital asks a shard for its Capital.
 type GetCapital struct {
 	// IdleSince is as in ListChannels.
 	IdleSince UnixTime `cbor:"1,keyasint"`

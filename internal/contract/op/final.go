@@ -5,7 +5,7 @@ import (
 	"harborlane.example/spliced/internal/base/ln"
 )
 
-// GetStake asks a shard whether its channels could yet lose a part of a paid invoice. It needs format.InvoiceFinality.
+// GetStake asks a shard whether its channels could yet lose a part of a paid invoice.
 type GetStake struct {
 	Hash ln.Hash `cbor:"1,keyasint"`
 }

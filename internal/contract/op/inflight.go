@@ -11,7 +11,7 @@ import (
 // MaxListedHTLCs bounds an answer to ListHTLCs.
 const MaxListedHTLCs = 200
 
-// ListHTLCs asks a shard for the HTLCs in flight that have one of the hashes, or are on one of the channels. It needs format.SupportQueries.
+// ListHTLCs asks a shard for the HTLCs in flight that have one of the hashes, or are on one of the channels.
 type ListHTLCs struct {
 	Hashes   []ln.Hash    `cbor:"1,keyasint"`
 	Channels []ln.ShortID `cbor:"2,keyasint"`

@@ -3,7 +3,6 @@ package blockcursor
 import (
 	"time"
 
-	"harborlane.example/spliced/internal/base/format"
 	"harborlane.example/spliced/internal/chain"
 	"harborlane.example/spliced/internal/contract/group"
 )
@@ -41,7 +40,7 @@ func (f *dateFloor) raise(blockDate time.Time) {
 
 // noteBlockDate has the cursor carry a block's date, for a start on which no chain server answers.
 func (r *Reader) noteBlockDate(b *chain.Block) {
-	if format.Has(format.DateFloor) && !b.Stamp.IsZero() {
+	if !b.Stamp.IsZero() {
 		r.at.Date = b.Stamp.Unix()
 	}
 }

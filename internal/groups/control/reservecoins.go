@@ -3,7 +3,6 @@ package control
 import (
 	"slices"
 
-	"harborlane.example/spliced/internal/base/format"
 	"harborlane.example/spliced/internal/contract/slot"
 	"harborlane.example/spliced/internal/protocol/letters"
 	"harborlane.example/spliced/internal/protocol/wallet"
@@ -26,9 +25,7 @@ func (c *control) tellReserve(height int32) {
 	}
 	*told = toldReserve{coins, c.slots.Map}
 	m := &letters.ReserveCoins{Coins: coins}
-	if format.Has(format.ReserveChange) {
-		m.Size = c.wallet.AnchorCoin()
-	}
+	m.Size = c.wallet.AnchorCoin()
 	for _, shard := range c.slots.Owners() {
 		c.tellGroup(shard, m)
 	}

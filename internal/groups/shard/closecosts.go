@@ -1,7 +1,6 @@
 package shard
 
 import (
-	"harborlane.example/spliced/internal/base/format"
 	"harborlane.example/spliced/internal/base/ln"
 	"harborlane.example/spliced/internal/chain"
 	"harborlane.example/spliced/internal/protocol/channel"
@@ -16,10 +15,8 @@ func (s closeCosts) block(b *chain.Block) (changed bool) {
 		return false
 	}
 	m := &letters.CloseCost{Amount: s.sum(), Slots: s.slots.Mine(), Height: b.Height}
-	if format.Has(format.CloseFeeLeases) {
-		for _, e := range s.table.Active() {
-			m.Timeouts += channel.ToTimeOut(e.Channel)
-		}
+	for _, e := range s.table.Active() {
+		m.Timeouts += channel.ToTimeOut(e.Channel)
 	}
 	changed = m.Amount+m.Timeouts > 0
 	if changed {

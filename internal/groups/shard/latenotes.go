@@ -2,7 +2,6 @@ package shard
 
 import (
 	"harborlane.example/spliced/internal/base/codec"
-	"harborlane.example/spliced/internal/base/format"
 	"harborlane.example/spliced/internal/base/ln"
 	"harborlane.example/spliced/internal/bolt/lnwire"
 	"harborlane.example/spliced/internal/contract/keyspace"
@@ -32,7 +31,7 @@ func (s *repayments) archivedPushesOf(peer ln.NodeID) (key []byte, row *archived
 
 // archivePushes takes a channel that has ended. A stand-in may be on another shard than its peer, whose row this is.
 func (s *repayments) archivePushes(e *entry) {
-	if !s.Coordinator || !s.owns(e.Peer) || !format.Has(format.ArchivedPushes) {
+	if !s.Coordinator || !s.owns(e.Peer) {
 		return
 	}
 	if archive := channel.ArchivePushes(e.Channel); archive != nil {

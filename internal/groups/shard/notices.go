@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"harborlane.example/spliced/internal/base/codec"
-	"harborlane.example/spliced/internal/base/format"
 	"harborlane.example/spliced/internal/base/ln"
 	"harborlane.example/spliced/internal/bolt/lnwire"
 	"harborlane.example/spliced/internal/contract/group"
@@ -70,7 +69,7 @@ func (s *notifier) worthwhile() bool {
 
 // announce takes a preimage that the payee has just revealed.
 func (s *notifier) announce(origin []byte, preimage *ln.Preimage) {
-	if !s.worthwhile() || !htlc.IsPlainForward(origin) || !format.Has(format.PreimageNotices) {
+	if !s.worthwhile() || !htlc.IsPlainForward(origin) {
 		return
 	}
 	in, _ := htlc.ReadForward(origin)

@@ -4,7 +4,6 @@ import (
 	"iter"
 	"time"
 
-	"harborlane.example/spliced/internal/base/format"
 	"harborlane.example/spliced/internal/base/ln"
 	"harborlane.example/spliced/internal/contract/group"
 	"harborlane.example/spliced/internal/contract/keyspace"
@@ -55,7 +54,7 @@ func (s *strangers) start(r *service.Registry) {
 
 // applies reports whether the node has a limit. One with no reserve promises no fees from its wallet.
 func (s *strangers) applies(class risk.Class) bool {
-	return class != risk.CloseFees || s.Coordinator && s.KeepsReserve && format.Has(format.CloseFeeLeases)
+	return class != risk.CloseFees || s.Coordinator && s.KeepsReserve
 }
 
 // Account implements channel.Strangers.

@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"harborlane.example/spliced/internal/base/format"
 	"harborlane.example/spliced/internal/base/ln"
 	"harborlane.example/spliced/internal/contract/group"
 	"harborlane.example/spliced/internal/contract/op"
@@ -146,7 +145,7 @@ func (w *network) pay(from *node, amount ln.Msat, intent intent) *outsidePayment
 func (w *network) payTo(from, to *node, amount ln.Msat, intent intent, hints [][]ln.Hop) *outsidePayment {
 	p := &outsidePayment{from: from, to: to, preimage: w.secret(), intent: intent}
 	p.order = &op.Pay{Key: w.newKey(), Payee: to.ring.NodeID(), Hash: p.preimage.Hash(), Amount: amount, Secret: w.secret(), FinalDelta: 120, MultiPart: hints == nil, Hints: hints}
-	p.order.LocalRelay = p.preimage[0]%2 == 0 && format.Has(format.LocalRelays)
+	p.order.LocalRelay = p.preimage[0]%2 == 0
 	invoice := &op.AddInvoice{Hash: p.order.Hash, Secret: p.order.Secret, Amount: amount, FinalDelta: switchkit.MinFinalDelta}
 	switch intent {
 	case accept:

@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"harborlane.example/spliced/internal/base/format"
 	"harborlane.example/spliced/internal/bolt/onion"
 	"harborlane.example/spliced/internal/contract/group"
 	"harborlane.example/spliced/internal/contract/keyspace"
@@ -16,7 +15,7 @@ import (
 // find the recipient by probing. Every failure of an incoming HTLC passes here, whatever its cause and whichever leader took
 // the HTLC. One that was loaded has its onion peeled again, so nothing is stored to mark it.
 func (c *Channel) concealed(h *commitments.HTLC, failure Outcome) Outcome {
-	if h.Unblinded || h.PathKey == nil && !format.Has(format.BlindedForwards) {
+	if h.Unblinded {
 		return failure
 	}
 	packet := h.StoredOnion(c.env.Store.Get, c.prefix(keyspace.Channels))

@@ -1,7 +1,6 @@
 package channel
 
 import (
-	"harborlane.example/spliced/internal/base/format"
 	"harborlane.example/spliced/internal/bolt/lnwire"
 )
 
@@ -14,7 +13,7 @@ const movedFunding = "a reorg has moved the funding since lnd took the channel a
 // notePeerReady follows the peer's channel_ready. After a reorg of our own we cannot tell which block the peer means.
 func (o *opening) notePeerReady() {
 	reorged := o.Height == 0 && o.ShortID != 0
-	o.PeerFixedID = o.c.session.conn.Init.Has(lnwire.LNDLeases) && o.ZeroConf == nil && !reorged && format.Has(format.FixedShortIDs)
+	o.PeerFixedID = o.c.session.conn.Init.Has(lnwire.LNDLeases) && o.ZeroConf == nil && !reorged
 }
 
 // noteFundingMoved follows a block that has the funding in another place than an earlier one had.

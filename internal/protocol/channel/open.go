@@ -8,7 +8,6 @@ import (
 
 	"github.com/btcsuite/btcd/wire/v2"
 
-	"harborlane.example/spliced/internal/base/format"
 	"harborlane.example/spliced/internal/base/ln"
 	"harborlane.example/spliced/internal/bolt/bolt3"
 	"harborlane.example/spliced/internal/bolt/lnwire"
@@ -327,9 +326,7 @@ func (o *opening) fundAt(at wire.OutPoint) {
 	c := o.c
 	c.Funding.OutPoint = at
 	o.Start = op.Start{TxID: at.Hash, Capacity: c.Funding.Capacity, Share: c.Balance(), At: c.env.Date()}
-	if format.Has(format.Timeline) {
-		o.Start.Repaid = o.repaidReceipts()
-	}
+	o.Start.Repaid = o.repaidReceipts()
 }
 
 func (o *opening) receiveFundingCreated(m *lnwire.FundingCreated) error {

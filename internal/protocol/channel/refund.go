@@ -4,7 +4,6 @@ import (
 	"errors"
 	"slices"
 
-	"harborlane.example/spliced/internal/base/format"
 	"harborlane.example/spliced/internal/base/ln"
 	"harborlane.example/spliced/internal/bolt/lnwire"
 	"harborlane.example/spliced/internal/contract/htlc"
@@ -34,7 +33,7 @@ func (c *Channel) delaysRefund(o *htlc.Outgoing) bool {
 	switch {
 	case env.Coordinator || env.Forwards || htlc.IsForward(o.Origin) || c.Splicer.CandidateCount() == 0:
 		return false
-	case !peer.Coordinator || !peer.Has(lnwire.DelayedRefunds) || !format.Has(format.DelayedRefunds):
+	case !peer.Coordinator || !peer.Has(lnwire.DelayedRefunds):
 		return false
 	case commitments.FormatFor(peer) != commitments.Fixed || c.Format != commitments.Fixed || c.Local.Delay > maxDelayForRefund:
 		return false
@@ -57,7 +56,7 @@ func (c *Channel) noteFailedDelayed(hash ln.Hash) {
 func (c *Channel) checkDelayed(m *lnwire.UpdateAddHTLC) error {
 	switch {
 	case !m.Delayed:
-	case !format.Has(format.DelayedRefunds) || !c.env.Coordinator || !c.session.conn.Init.Has(lnwire.DelayedRefunds):
+	case !c.env.Coordinator || !c.session.conn.Init.Has(lnwire.DelayedRefunds):
 		return errors.New("only a hub takes a delayed refund, and only with that feature")
 	case !c.Format.Bonds() || !m.Windowed || m.Fees.Timeout != 0 || c.Remote.Delay > maxDelayForRefund:
 		return errors.New("a delayed refund needs fixed keys, a claim window and a short delay, and has no prepaid timeout")

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"strings"
 
-	"harborlane.example/spliced/internal/base/format"
 	"harborlane.example/spliced/internal/base/ln"
 	"harborlane.example/spliced/internal/bolt/lnwire"
 	"harborlane.example/spliced/internal/contract/op"
@@ -40,7 +39,7 @@ func (c *Channel) View() *op.Channel {
 	if v.Online {
 		v.Synced, v.Paused, v.FeeUpdateDue = c.session.synced, c.pause.Paused(), c.FeeUrgency() != fees.Optional
 		v.Trampoline = c.session.conn.Init.Trampoline
-		v.BlindedRelays = c.session.conn.Init.Has(lnwire.BlindedRelays) && format.Has(format.BlindedPayments)
+		v.BlindedRelays = c.session.conn.Init.Has(lnwire.BlindedRelays)
 	}
 	if v.Status == op.ChannelOpen {
 		r := c.Splicer.Room(c.commits.Rate())
@@ -49,7 +48,7 @@ func (c *Channel) View() *op.Channel {
 		v.Arriving = max(0, min(most, r.Send+pacing.Lingering(&c.commits))) - v.Spendable
 		v.Alarm = cmp.Or(v.Alarm, c.limitView(v), c.Opening.limitView(v))
 	}
-	if !c.env.Coordinator && format.Has(format.Timeline) {
+	if !c.env.Coordinator {
 		v.Reserve = c.Funding.Stake.LocalReserve
 	}
 	v.Alarm, v.Guard = cmp.Or(c.withLosses(v.Alarm), c.tower.trouble), c.guardStatus()

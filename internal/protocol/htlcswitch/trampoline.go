@@ -1,7 +1,6 @@
 package htlcswitch
 
 import (
-	"harborlane.example/spliced/internal/base/format"
 	"harborlane.example/spliced/internal/base/ln"
 	"harborlane.example/spliced/internal/bolt/onion"
 	"harborlane.example/spliced/internal/contract/htlc"
@@ -49,8 +48,7 @@ func (sw *Switch) malformedRelay(r *payer.Request, outer *onion.Payload) *onion.
 	switch in, asked := r.In, r.Payload; {
 	case !sw.cfg.Hub:
 		return &onion.Failure{Code: onion.UnknownNextTrampoline}
-	case asked == nil || asked.Amount <= 0 || asked.Payment.Total < asked.Amount || len(asked.Hints) > payments.MaxHints,
-		len(asked.Paths) > 0 && !format.Has(format.BlindedPayments):
+	case asked == nil || asked.Amount <= 0 || asked.Payment.Total < asked.Amount || len(asked.Hints) > payments.MaxHints:
 		return &onion.Failure{Code: onion.InvalidPayload}
 	case in.Amount < outer.Amount || outer.Payment != nil && outer.Payment.Total != in.Amount: // A relay has one incoming HTLC.
 		return &onion.Failure{Code: onion.FinalIncorrectAmount, Amount: uint64(in.Amount)}

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"harborlane.example/spliced/internal/base/codec"
-	"harborlane.example/spliced/internal/base/format"
 	"harborlane.example/spliced/internal/base/ln"
 	"harborlane.example/spliced/internal/bolt/onion"
 	"harborlane.example/spliced/internal/contract/group"
@@ -319,7 +318,7 @@ func (reg *Registry) abandon(s *set) {
 
 // refundedBy returns the payment that a part says it refunds, or nil. A hub pays through no trampoline.
 func (reg *Registry) refundedBy(payload *onion.Payload) *ln.Hash {
-	if reg.shard.Hub || payload.Keysend == nil || len(payload.Metadata) != len(ln.Hash{}) || !format.Has(format.DeliveredAmounts) {
+	if reg.shard.Hub || payload.Keysend == nil || len(payload.Metadata) != len(ln.Hash{}) {
 		return nil
 	}
 	return new(ln.Hash(payload.Metadata))

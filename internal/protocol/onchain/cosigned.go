@@ -73,7 +73,7 @@ func (c *Monitor) TakeCosigned(all []Cosigned) {
 		}
 		kinds := []bolt3.HTLC{k.Terms}
 		if k.Terms.Offered { // The peer does not say whether our offer has a delayed refund, since its script does.
-			kinds = k.Terms.OfferedKinds(refundDelay(&c.snap.Us))
+			kinds = k.Terms.OfferedKinds(c.snap.Us.RefundDelay())
 		}
 		kind := slices.IndexFunc(kinds, func(terms bolt3.HTLC) bool { return c.keyFor(&s.Outputs[i], terms) })
 		if kind < 0 {

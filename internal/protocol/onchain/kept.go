@@ -5,7 +5,6 @@ import (
 
 	"github.com/btcsuite/btcd/wire/v2"
 
-	"harborlane.example/spliced/internal/base/format"
 	"harborlane.example/spliced/internal/base/ln"
 	"harborlane.example/spliced/internal/contract/htlc"
 	"harborlane.example/spliced/internal/crypto/hashes"
@@ -42,7 +41,7 @@ type KeptForward struct {
 // reportKeptForwards finds both ends of those.
 func (t *pass) reportKeptForwards() {
 	s := &t.state
-	if t.cfg.Collections == nil || !format.Has(format.KeptForwards) || !t.stale() || s.Close.Kind == Revoked {
+	if t.cfg.Collections == nil || !t.stale() || s.Close.Kind == Revoked {
 		return
 	}
 	for i := range s.Outputs {
@@ -64,7 +63,7 @@ func (t *pass) reportKeptForwards() {
 
 // awaitCollection takes an offer as it is reported as paid.
 func (t *pass) awaitCollection(h *HTLC) {
-	if t.cfg.Collections != nil && format.Has(format.KeptForwards) && t.state.Behind && !h.Own && t.Tip >= int32(h.Expiry) {
+	if t.cfg.Collections != nil && t.state.Behind && !h.Own && t.Tip >= int32(h.Expiry) {
 		t.result.Awaited = append(t.result.Awaited, htlc.Upstream(h.Origin))
 	}
 }
@@ -86,9 +85,7 @@ func (t *pass) mayYetKeep() bool {
 
 // account keeps an output from being reported again.
 func (c *Monitor) account(o *output) {
-	if format.Has(format.KeptForwards) {
-		c.state.Accounted = append(c.state.Accounted, o.OutPoint)
-	}
+	c.state.Accounted = append(c.state.Accounted, o.OutPoint)
 }
 
 // addKept joins the parts of one payment, because a debt is named by its hash.

@@ -11,7 +11,6 @@ import (
 	"github.com/btcsuite/btcd/wire/v2"
 	"github.com/stretchr/testify/require"
 
-	"harborlane.example/spliced/internal/base/format"
 	"harborlane.example/spliced/internal/base/ln"
 	"harborlane.example/spliced/internal/bolt/bolt3"
 	"harborlane.example/spliced/internal/bolt/bolt3/bolt3test"
@@ -232,22 +231,6 @@ func TestAnUninvitedDelayedRefundGetsAWarning(t *testing.T) {
 			require.Contains(t, string(rig.Last[*lnwire.Warning](from.Far.Out).Data), "delayed refund")
 		})
 	}
-}
-
-func TestNoRefundIsDelayedUntilTheFormatCanStoreThat(t *testing.T) {
-	rig.InOwnProcess(t, func() {
-		offering := rig.Options{Features: lnwire.Offered()}
-		format.Activate(format.Oldest)
-		require.False(t, lnwire.Offered().Has(lnwire.DelayedRefunds))
-		w := newTownWith(t, offering, offering)
-		w.openCandidates(1)
-		w.payer.Pay(w.payee, stake.Msat()).Succeeds()
-		require.False(t, lastOffer(w.payer).Delayed)
-		rig.Edit(w.payer.Out, func(m *lnwire.UpdateAddHTLC) { m.Delayed, m.Fees.Timeout = true, 0 })
-		w.payer.Pay(w.payee, stake.Msat())
-		w.Run()
-		require.Contains(t, string(rig.Last[*lnwire.Warning](w.payer.Far.Out).Data), "delayed refund")
-	})
 }
 
 // The payer could have its commitment mined in the first block that the hub has yet to read.

@@ -45,7 +45,7 @@ func (c *Monitor) readYounger(o *output, spend stray.Spend) {
 		u.TakenBack = shown.ShortHash[:]
 	default:
 		u.TimedOut, c.tried = shown.ShortHash[:], false
-		u.Delayed = shown.Delayed && refundDelay(&c.snap.Them) != 0
+		u.Delayed = shown.Delayed && c.snap.Them.RefundDelay() != 0
 	}
 }
 

@@ -8,7 +8,6 @@ import (
 
 	"github.com/btcsuite/btcd/wire/v2"
 
-	"harborlane.example/spliced/internal/base/format"
 	"harborlane.example/spliced/internal/base/ln"
 	"harborlane.example/spliced/internal/bolt/bolt3"
 	"harborlane.example/spliced/internal/money/claim"
@@ -19,18 +18,10 @@ import (
 // An HTLC with a delayed refund has no second stage that we could punish instead. So its penalty has a deadline, and an
 // offer of the peer's whose terms we lack can have either of two scripts. See journal/delayed-refunds.md.
 
-// refundDelay is that of a side's delayed refunds, or zero while the stored format can hold none.
-func refundDelay(owner *bolt3.Party) uint16 {
-	if !format.Has(format.DelayedRefunds) {
-		return 0
-	}
-	return owner.RefundDelay()
-}
-
 // peersKinds returns each form that an offer of the peer's could have in the peer's commitment.
 func (c *Monitor) peersKinds(h bolt3.HTLC) []bolt3.HTLC {
 	h.Offered = true
-	return h.OfferedKinds(refundDelay(&c.snap.Them))
+	return h.OfferedKinds(c.snap.Them.RefundDelay())
 }
 
 // unreadKinds returns the forms that an HTLC of the snapshot could have in a later commitment of the peer's. A retry
@@ -44,7 +35,7 @@ func (c *Monitor) unreadKinds(h *HTLC) []bolt3.HTLC {
 
 // receivedScript returns the witness script of an unread output that is an offer of the peer's with that hash, or else nil.
 func (c *Monitor) receivedScript(u *unreadOutput, hash ln.Hash) []byte {
-	return offerScript(&c.state.Close.Keys, refundDelay(&c.snap.Them), hash, u.Script)
+	return offerScript(&c.state.Close.Keys, c.snap.Them.RefundDelay(), hash, u.Script)
 }
 
 // offerScript returns the witness script for an output script, if that is of an HTLC which the commitment's owner has offered.
@@ -140,7 +131,7 @@ func (t *pass) punishGroup(id claimID, group []spend) {
 
 // unexplainedByHistory adds up the outputs of a revoked commitment that the search has left, and that the cheat has yet to spend.
 func (c *Monitor) unexplainedByHistory() (sum ln.Sat) {
-	if closed := &c.state.Close; closed.Kind != Revoked || closed.Search != nil || !format.Has(format.DelayedRefunds) {
+	if closed := &c.state.Close; closed.Kind != Revoked || closed.Search != nil {
 		return 0
 	}
 	for i := range c.state.Outputs {

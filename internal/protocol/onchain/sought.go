@@ -76,7 +76,7 @@ func (c *Monitor) Seek(s *Sought, tagged ln.ShortID) {
 			s.Hashes = append(s.Hashes, [20]byte(c.receivedHash(o)))
 		case o.SpentAt == 0 && !c.isPeersBalance(o):
 			for _, k := range keys {
-				s.Outputs = append(s.Outputs, SoughtOutput{Amount: o.Amount, Script: c.unreadAt(o).Script, Keys: k, Channel: tagged, RefundDelay: refundDelay(&c.snap.Them)})
+				s.Outputs = append(s.Outputs, SoughtOutput{Amount: o.Amount, Script: c.unreadAt(o).Script, Keys: k, Channel: tagged, RefundDelay: c.snap.Them.RefundDelay()})
 			}
 		}
 	}

@@ -4,7 +4,6 @@ import (
 	"math/rand/v2"
 	"slices"
 
-	"harborlane.example/spliced/internal/base/format"
 	"harborlane.example/spliced/internal/base/ln"
 	"harborlane.example/spliced/internal/bolt/onion"
 	"harborlane.example/spliced/internal/contract/group"
@@ -29,10 +28,8 @@ func (e *seeded) Rand() *rand.ChaCha8 { return e.rand }
 // Seeded is Outgoing with a new seed, from which Rebuild makes the same onion.
 func (r Route) Seeded(env group.Env, to *Recipient, amount ln.Msat) (*htlc.Outgoing, []onion.Secret, OnionSeed, *op.Error) {
 	var seed OnionSeed
-	if format.Has(format.OnionSeeds) {
-		_, _ = env.Rand().Read(seed[:]) // It cannot fail.
-		env = &seeded{env, rand.NewChaCha8(seed)}
-	}
+	_, _ = env.Rand().Read(seed[:]) // It cannot fail.
+	env = &seeded{env, rand.NewChaCha8(seed)}
 	o, secrets, refusal := r.Outgoing(env, to, amount)
 	return o, secrets, seed, refusal
 }

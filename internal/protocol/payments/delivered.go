@@ -2,7 +2,6 @@ package payments
 
 import (
 	"harborlane.example/spliced/internal/base/codec"
-	"harborlane.example/spliced/internal/base/format"
 	"harborlane.example/spliced/internal/base/ln"
 	"harborlane.example/spliced/internal/contract/htlc"
 	"harborlane.example/spliced/internal/contract/keyspace"
@@ -20,7 +19,7 @@ func (snd *Sender) Undelivered(hash ln.Hash, amount ln.Msat) { snd.lower(hash, a
 func (snd *Sender) Refunded(hash ln.Hash, amount ln.Msat) { snd.lower(hash, amount, true) }
 
 func (snd *Sender) lower(hash ln.Hash, amount ln.Msat, refund bool) {
-	if !format.Has(format.DeliveredAmounts) || snd.shard.ShardOf(hash[:]) != snd.env.Self() {
+	if snd.shard.ShardOf(hash[:]) != snd.env.Self() {
 		return
 	}
 	key := switchkit.HashKey(keyspace.Payments, hash)
@@ -38,7 +37,7 @@ func (snd *Sender) lower(hash ln.Hash, amount ln.Msat, refund bool) {
 // Returned takes an HTLC that a peer has given back after it showed the preimage, on the shard of its channel. One part of several
 // counts with its fees, since the payment has forgotten its route.
 func (snd *Sender) Returned(origin []byte, hash ln.Hash, amount ln.Msat) {
-	if ours := origin[0] == htlc.OriginPayment || origin[0] == htlc.OriginPart; ours && format.Has(format.DeliveredAmounts) {
+	if ours := origin[0] == htlc.OriginPayment || origin[0] == htlc.OriginPart; ours {
 		snd.shard.Deliver(snd.shard.ShardOf(hash[:]), &returned{hash, amount})
 	}
 }

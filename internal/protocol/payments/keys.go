@@ -6,14 +6,13 @@ import (
 	"slices"
 	"strings"
 
-	"harborlane.example/spliced/internal/base/format"
 	"harborlane.example/spliced/internal/contract/keyspace"
 	"harborlane.example/spliced/internal/contract/op"
 )
 
 // bindingKey is where a key's binding is, or would be put. A binding never changes its table, which so tells whether all tokens share the key.
 func (snd *Sender) bindingKey(key string) []byte {
-	if !format.Has(format.OwnKeys) || strings.HasPrefix(key, op.TwinMark) || snd.isShared(key) {
+	if strings.HasPrefix(key, op.TwinMark) || snd.isShared(key) {
 		return []byte(keyspace.SharedBindings + key)
 	}
 	return []byte(keyspace.Bindings + key)

@@ -3,7 +3,6 @@ package switchkit
 import (
 	"slices"
 
-	"harborlane.example/spliced/internal/base/format"
 	"harborlane.example/spliced/internal/base/ln"
 	"harborlane.example/spliced/internal/bolt/onion"
 	"harborlane.example/spliced/internal/contract/htlc"
@@ -32,18 +31,16 @@ func (s *Shard) Peel(htlcs []htlc.Incoming) []Peeling {
 		p := &peeled[i]
 		*p = Peeling{}
 		if htlcs[i].PathKey != nil {
-			if format.Has(format.BlindedForwards) {
-				p.Layer, p.Payload = onion.PeelInside(b, s.Key, blindedHTLC(&htlcs[i]))
-			}
+			p.Layer, p.Payload = onion.PeelInside(b, s.Key, blindedHTLC(&htlcs[i]))
 			return
 		}
-		if onion.IsLocalRelay(htlcs[i].Onion) && format.Has(format.LocalRelays) {
+		if onion.IsLocalRelay(htlcs[i].Onion) {
 			*p = localRelay(&htlcs[i])
 			return
 		}
 		p.Layer, p.Code = onion.PeelPayment(b, s.Key, htlcs[i].Onion, htlcs[i].Hash[:])
 		p.Payload, _ = onion.DecodePayload(p.Layer.Payload)
-		if p.Payload == nil && p.Code == 0 && format.Has(format.BlindedForwards) {
+		if p.Payload == nil && p.Code == 0 {
 			p.Payload, p.Introduces = onion.Unblinded(b, s.Key, blindedHTLC(&htlcs[i]), &p.Layer)
 		}
 		if p.IsTrampoline() {

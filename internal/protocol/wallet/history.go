@@ -9,7 +9,6 @@ import (
 	"github.com/btcsuite/btcd/wire/v2"
 
 	"harborlane.example/spliced/internal/base/codec"
-	"harborlane.example/spliced/internal/base/format"
 	"harborlane.example/spliced/internal/base/ln"
 	"harborlane.example/spliced/internal/chain"
 	"harborlane.example/spliced/internal/contract/op"
@@ -32,9 +31,7 @@ func (w *Wallet) file(b *chain.Block) {
 		row := w.describe(tx.ID, tx.MsgTx, map[wire.OutPoint]ln.Sat{})
 		at, refiled := w.takeDate(chain.Receipt{Height: b.Height, ID: tx.ID})
 		row.Height, row.Index, row.At = b.Height, tx.Index, at
-		if format.Has(format.Timeline) {
-			row.Stamp = op.Unix(b.Stamp)
-		}
+		row.Stamp = op.Unix(b.Stamp)
 		if p := w.find(tx.ID); p != nil {
 			row.Order = &p.Order
 			if row.Parent == (chainhash.Hash{}) && len(marksOf(tx.MsgTx)) > 0 {

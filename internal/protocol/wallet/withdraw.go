@@ -9,7 +9,6 @@ import (
 	"github.com/btcsuite/btcd/wire/v2"
 
 	"harborlane.example/spliced/internal/base/codec"
-	"harborlane.example/spliced/internal/base/format"
 	"harborlane.example/spliced/internal/base/ln"
 	"harborlane.example/spliced/internal/bolt/bolt3"
 	"harborlane.example/spliced/internal/contract/keyspace"
@@ -69,9 +68,7 @@ func (w *Wallet) withdraw(r *op.Withdraw) (*op.Withdrawn, *op.Error) {
 		return nil, err
 	}
 	record := &op.Withdrawal{Script: r.Script, Amount: r.Amount, Answer: *answer, Description: r.Description}
-	if format.Has(format.Timeline) {
-		record.Created = w.Feed.Date(w.env.Now())
-	}
+	record.Created = w.Feed.Date(w.env.Now())
 	w.env.Put(key, codec.Marshal(record))
 	return &record.Answer, nil
 }
@@ -131,9 +128,7 @@ func (w *Wallet) payAll(r *op.Withdraw, rate ln.FeeRate) (*op.Withdrawn, *op.Err
 	}
 	w.send(d.tx, coins, own{Sweep: true, Key: r.Key})
 	answer := &op.Withdrawn{TxID: d.tx.TxHash(), Fee: feeOf(d.tx, coins), Amount: amount}
-	if format.Has(format.SweepRemainders) {
-		answer.LeftOut = all - Sum(coins)
-	}
+	answer.LeftOut = all - Sum(coins)
 	return answer, nil
 }
 

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"slices"
 
-	"harborlane.example/spliced/internal/base/format"
 	"harborlane.example/spliced/internal/cluster/replica/core/terms"
 )
 
@@ -53,7 +52,7 @@ func (r *replica) lacksHistory() bool { return r.raft != nil && r.data.Gap() != 
 // vote ends that of the replica which it replaces.
 func (s *raftGroup) mayDeferHistory() bool {
 	m := &s.membership
-	return s.empty() && format.Has(format.HistoryBackfill) && (m.Votes(s.core.Self) || m.Out != Nobody && s.core.reach[m.Out] == Gone)
+	return s.empty() && (m.Votes(s.core.Self) || m.Out != Nobody && s.core.reach[m.Out] == Gone)
 }
 
 // isFullCopy reports whether a member is in step with this leader, and has the penalty history.

@@ -1,7 +1,6 @@
 package core
 
 import (
-	"harborlane.example/spliced/internal/base/format"
 	"harborlane.example/spliced/internal/cluster/store"
 )
 
@@ -221,7 +220,7 @@ func (s *raftGroup) takePiece(p *piece) {
 		s.leave()
 		return
 	}
-	if c.idle <= promptTicks && format.Has(format.PipelinedCopies) {
+	if c.idle <= promptTicks {
 		c.window = min(c.window+1, maxPiecesAhead)
 	} else {
 		c.window = 1

@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"harborlane.example/spliced/internal/base/format"
 	"harborlane.example/spliced/internal/base/ln"
 	"harborlane.example/spliced/internal/bolt/lnwire"
 	"harborlane.example/spliced/internal/bolt/lsps"
@@ -69,7 +68,7 @@ func (s *Seller) maySplice(o *order, f *firstPayment) bool {
 // queuesPushes reports whether an order's payee is connected, and would rather wait for its channel's earlier splices than have another channel.
 func (s *Seller) queuesPushes(o *order) bool {
 	conn := s.shard.Conn(o.Peer)
-	return conn != nil && conn.Init.Has(lnwire.SpliceOnArrival) && conn.Init.Has(lnwire.QueuedPushes) && format.Has(format.QueuedPushes)
+	return conn != nil && conn.Init.Has(lnwire.SpliceOnArrival) && conn.Init.Has(lnwire.QueuedPushes)
 }
 
 // queueIsFull reports whether a payment is no push only because its channel owes too many.

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"harborlane.example/spliced/internal/base/codec"
-	"harborlane.example/spliced/internal/base/format"
 	"harborlane.example/spliced/internal/base/ln"
 	"harborlane.example/spliced/internal/bolt/lnwire"
 	"harborlane.example/spliced/internal/bolt/lsps"
@@ -104,7 +103,7 @@ func (s *Seller) receiveStandingOrder(from ln.NodeID, m *lnwire.StandingOrder) {
 	answer := &lnwire.StandingAnswer{Number: m.Number, Policy: s.shared.PolicyToward(s.shard.Conn(from).Init)}
 	if _, refusal := s.menuFor(from, m.Token); refusal != nil || len(m.Token) > lsps.MaxToken {
 		answer.BadToken = true
-	} else if format.Has(format.StandingOrders) {
+	} else {
 		answer.Order, answer.Days = s.takeStandingOrder(from, m)
 	}
 	send(s.shard, from, answer)

@@ -3,7 +3,6 @@ package commitments
 import (
 	"errors"
 
-	"harborlane.example/spliced/internal/base/format"
 	"harborlane.example/spliced/internal/bolt/bolt3"
 	"harborlane.example/spliced/internal/bolt/lnwire"
 	"harborlane.example/spliced/internal/crypto/curve"
@@ -25,7 +24,7 @@ func (f Format) Scheme() bolt3.Scheme {
 
 // takes reports whether the peer may move to a scheme. Either end of a channel with fixed keys may add the tower's branch.
 func (f Format) takes(scheme bolt3.Scheme) bool {
-	return !scheme.Fixed() || f >= Fixed && (scheme != bolt3.TowerKeys || format.Has(format.TowerKeys))
+	return !scheme.Fixed() || f >= Fixed
 }
 
 // LocalScheme returns that of our commitment with a number.

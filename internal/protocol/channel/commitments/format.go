@@ -3,7 +3,6 @@ package commitments
 import (
 	"math"
 
-	"harborlane.example/spliced/internal/base/format"
 	"harborlane.example/spliced/internal/bolt/lnwire"
 )
 
@@ -30,7 +29,7 @@ func FormatFor(peer *lnwire.Init) Format {
 		return Standard
 	case !peer.Has(lnwire.FixedKeys):
 		return Windowed
-	case !peer.Has(lnwire.TowerKeys) || peer.Coordinator || !format.Has(format.TowerKeys):
+	case !peer.Has(lnwire.TowerKeys) || peer.Coordinator:
 		return Fixed
 	}
 	return Towered

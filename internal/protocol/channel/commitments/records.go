@@ -6,7 +6,6 @@ import (
 	"github.com/btcsuite/btcd/chainhash/v2"
 
 	"harborlane.example/spliced/internal/base/codec"
-	"harborlane.example/spliced/internal/base/format"
 	"harborlane.example/spliced/internal/base/ln"
 	"harborlane.example/spliced/internal/bolt/bolt3"
 	"harborlane.example/spliced/internal/contract/htlc"
@@ -180,7 +179,7 @@ func (h *addRecord) walkToOnion(w *codec.Walker, origin *[]byte) {
 	deducted, described := h.ExtraFee != 0, !signed && h.Amount != 0
 	tagged := h.Source != ln.SourceTag{}
 	// An HTLC that is loaded without its path key fails all the same, since its onion is for a blinded key.
-	blinded := h.PathKey != nil && format.Has(format.PathKeys)
+	blinded := h.PathKey != nil
 	w.Flags(&success, &timeout, &signed, &deducted, &described, &h.Windowed, &h.Bonded, &tagged, &blinded, &h.DelayedRefund)
 	if blinded {
 		if w.Reading() {

@@ -1,7 +1,6 @@
 package splicing
 
 import (
-	"harborlane.example/spliced/internal/base/format"
 	"harborlane.example/spliced/internal/bolt/lnwire"
 	"harborlane.example/spliced/internal/protocol/channel/commitments"
 )
@@ -21,7 +20,7 @@ func (s *standardSplice) provisional() *standardCandidate {
 
 // bindsPeer reports whether the peer will be unable to drop the transaction once it is complete.
 func (n *negotiation) bindsPeer() bool {
-	return !n.initiator && n.sp.terms.Profile().Has(commitments.CannotAbortOwnSplice) && format.Has(format.ProvisionalCandidates)
+	return !n.initiator && n.sp.terms.Profile().Has(commitments.CannotAbortOwnSplice)
 }
 
 // newProvisional returns the transaction so far if it needs storing and we would accept it as complete, and otherwise nil.

@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"harborlane.example/spliced/internal/base/codec"
-	"harborlane.example/spliced/internal/base/format"
 	"harborlane.example/spliced/internal/base/ln"
 	"harborlane.example/spliced/internal/bolt/lnwire"
 	"harborlane.example/spliced/internal/contract/op"
@@ -83,9 +82,7 @@ func (sp *Splicer) RequestSplice(r *op.RequestSplice) (*op.Splice, *op.Error) {
 		},
 		ID: sp.host.Serial(), Script: r.Script, FeeRate: r.FeeRate, Mode: r.Mode, FirstFee: fee, Total: r.Total, SwapIn: r.SwapIn, ByRule: r.ByRule, sp: sp,
 	}
-	if format.Has(format.Timeline) {
-		made.To = r.Script
-	}
+	made.To = r.Script
 	if r.Mode == op.SpliceAuto && !sp.Settles {
 		made.Mode = op.SpliceNow
 	}

@@ -5,7 +5,6 @@ import (
 
 	"github.com/btcsuite/btcd/chainhash/v2"
 
-	"harborlane.example/spliced/internal/base/format"
 	"harborlane.example/spliced/internal/protocol/channel/events"
 )
 
@@ -24,7 +23,7 @@ type hold struct {
 }
 
 func (r *request) splicesOut() bool {
-	return r.Amount < 0 && r.Inbound == 0 && format.Has(format.SpliceOutHolds)
+	return r.Amount < 0 && r.Inbound == 0
 }
 
 // holdOutput tells the wallet which candidates carry the request. It goes in the record that stores each of them, and so

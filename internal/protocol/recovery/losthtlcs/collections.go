@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"harborlane.example/spliced/internal/base/codec"
-	"harborlane.example/spliced/internal/base/format"
 	"harborlane.example/spliced/internal/base/ln"
 	"harborlane.example/spliced/internal/contract/group"
 	"harborlane.example/spliced/internal/contract/htlc"
@@ -60,7 +59,7 @@ func (rec *Recovery) keepCollection(c *collection) {
 func (rec *Recovery) Awaits(channel ln.ShortID, id uint64, hash ln.Hash) bool {
 	in := switchkit.IncomingID{Channel: channel, ID: id}
 	_, awaited := rec.collections[in]
-	return awaited || format.Has(format.KeptForwards) && slices.ContainsFunc(rec.lost.byHash[hash], func(f *lostForward) bool { return f.Payer == in })
+	return awaited || slices.ContainsFunc(rec.lost.byHash[hash], func(f *lostForward) bool { return f.Payer == in })
 }
 
 // CollectedForward implements onchain.Collections.
