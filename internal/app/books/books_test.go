@@ -30,13 +30,13 @@ type source struct {
 	world *rig.World
 }
 
-func (s source) Ask(to group.Index, request any) (any, error) {
+func (s source) Ask(to group.Index, request op.Request) (any, error) {
 	call := s.Groups[to].Call(request)
 	s.world.Sim.Run()
 	return call.Answer, nil
 }
 
-func (s source) AskShards(request any) (answers []any, _ error) {
+func (s source) AskShards(request op.Request) (answers []any, _ error) {
 	answers = make([]any, len(s.Groups)-1)
 	for i := range answers {
 		if to := group.Shard(i); len(s.Slots().Slots(to)) > 0 || feed.ReadsSums(request) {

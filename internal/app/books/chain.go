@@ -115,7 +115,7 @@ func (c *onChain) withdrawals() {
 		spent ln.Sat
 	}
 	replaced := map[sweep][]string{}
-	request := func(after []byte) any { return &op.ListWithdrawals{After: after, Limit: pageRows} }
+	request := func(after []byte) op.Request { return &op.ListWithdrawals{After: after, Limit: pageRows} }
 	eachControlRow(c.export, request, func(key []byte, w *op.Withdrawal) {
 		if tx := c.byID[w.Answer.TxID]; tx != nil {
 			tx.key, tx.To = string(key), w.Script

@@ -17,10 +17,10 @@ import (
 
 // Source reaches a node's groups. An answer is never an *op.Error.
 type Source interface {
-	Ask(to group.Index, request any) (any, error)
+	Ask(to group.Index, request op.Request) (any, error)
 	// AskShards asks every shard, as nearly at once as it can, and returns the answers in order. That of a shard
 	// without slots is nil. Each shard must seem to keep the same slots for the whole export.
-	AskShards(request any) ([]any, error)
+	AskShards(request op.Request) ([]any, error)
 }
 
 const (
@@ -123,7 +123,7 @@ func (x *export) enter(e ledger.Entry) {
 }
 
 // ask returns an empty answer after an error.
-func ask[A any](x *export, to group.Index, request any) *A {
+func ask[A any](x *export, to group.Index, request op.Request) *A {
 	if x.err == nil {
 		var answer any
 		answer, x.err = x.source.Ask(to, request)
@@ -135,7 +135,7 @@ func ask[A any](x *export, to group.Index, request any) *A {
 }
 
 // askShards returns no answers after an error.
-func askShards[A any](x *export, request any) (typed []*A) {
+func askShards[A any](x *export, request op.Request) (typed []*A) {
 	var answers []any
 	if x.err == nil {
 		answers, x.err = x.source.AskShards(request)
@@ -147,10 +147,12 @@ func askShards[A any](x *export, request any) (typed []*A) {
 }
 
 // pager makes the request for the page after a key.
-type pager func(after []byte) any
+type pager func(after []byte) op.Request
 
 func rowsOf(table op.Table, limit int) pager {
-	return func(after []byte) any { return &op.ListRows{Table: table, After: after, Limit: limit, Brief: true} }
+	return func(after []byte) op.Request {
+		return &op.ListRows{Table: table, After: after, Limit: limit, Brief: true}
+	}
 }
 
 // eachControlRow reads one of the control group's lists.

@@ -119,7 +119,7 @@ type busyChain struct {
 	mine func()
 }
 
-func (s busyChain) AskShards(request any) ([]any, error) {
+func (s busyChain) AskShards(request op.Request) ([]any, error) {
 	if _, ok := request.(*op.GetBooks); ok {
 		s.mine()
 	}

@@ -60,7 +60,7 @@ func TestASpliceCountsOnlyOnceBothEndsHaveLockedIt(t *testing.T) {
 // asFormat5 answers with the splices' rows as that format stored them.
 type asFormat5 struct{ source }
 
-func (s asFormat5) AskShards(request any) ([]any, error) {
+func (s asFormat5) AskShards(request op.Request) ([]any, error) {
 	answers, err := s.source.AskShards(request)
 	if r, ok := request.(*op.ListRows); ok && r.Table == op.ResizeTable {
 		rows := answers[0].(*op.Rows).Rows
@@ -97,7 +97,7 @@ func TestASpliceOfAnEarlierReleaseKeepsItsDate(t *testing.T) {
 // crowd is a node of many shards, each with a long list of payments.
 type crowd struct{ shards, held int }
 
-func (c *crowd) Ask(_ group.Index, request any) (any, error) {
+func (c *crowd) Ask(_ group.Index, request op.Request) (any, error) {
 	switch request.(type) {
 	case *op.GetBooks:
 		return &op.WalletBooks{}, nil
@@ -107,7 +107,7 @@ func (c *crowd) Ask(_ group.Index, request any) (any, error) {
 	return &op.Rows{}, nil
 }
 
-func (c *crowd) AskShards(request any) (answers []any, _ error) {
+func (c *crowd) AskShards(request op.Request) (answers []any, _ error) {
 	for range c.shards {
 		var answer any = &op.Done{}
 		switch r := request.(type) {

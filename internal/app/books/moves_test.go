@@ -26,7 +26,7 @@ type scopedHub struct {
 
 var errUnsteady = errors.New("a shard is in a switch")
 
-func (s scopedHub) AskShards(request any) (answers []any, _ error) {
+func (s scopedHub) AskShards(request op.Request) (answers []any, _ error) {
 	for _, g := range s.owners.Owners() {
 		answer, _ := s.Ask(g, &op.Scoped{Request: request, Slots: s.owners.Slots(g), Version: s.owners.Version, Steady: true})
 		if _, wrong := answer.(*slot.WrongGroup); wrong {
@@ -67,7 +67,7 @@ func TestAnExportWaitsWhileASwitchHoldsLetters(t *testing.T) {
 // mergedHub asks an emptied shard only for its sums.
 type mergedHub struct{ source }
 
-func (s mergedHub) AskShards(request any) ([]any, error) {
+func (s mergedHub) AskShards(request op.Request) ([]any, error) {
 	answers := make([]any, max(s.Shards, int(slices.Max(s.Slots().Owners()))))
 	for i := range answers {
 		if len(s.Slots().Slots(group.Shard(i))) > 0 || feed.ReadsSums(request) {

@@ -14,7 +14,7 @@ import (
 	"harborlane.example/spliced/internal/money/ledger"
 )
 
-func (h *harbor) askShard(n *rig.Node, request any) any {
+func (h *harbor) askShard(n *rig.Node, request op.Request) any {
 	answer, _ := source{n, h.World}.Ask(group.Shard(0), request)
 	return answer
 }
@@ -66,7 +66,7 @@ func TestPruningKeepsTheSumsAndWhatIsUnfinished(t *testing.T) {
 	alice.Restart()
 	require.Equal(t, sent, h.export(alice.Node).by[ledger.PrunedPayments])
 	require.EqualValues(t, count*1000, h.export(bob.Node).by[ledger.PrunedReceipts].Amount)
-	for _, request := range []any{first.Request, &op.GetPayment{Hash: first.Preimage.Hash()}} {
+	for _, request := range []op.Request{first.Request.(op.Request), &op.GetPayment{Hash: first.Preimage.Hash()}} {
 		require.Equal(t, op.Conflict, h.askShard(alice.Node, request).(*op.Error).Code)
 	}
 	span := h.askShard(alice.Node, &op.GetEventSpan{}).(*op.EventSpan)
@@ -95,7 +95,7 @@ func TestAPrunedInvoiceIsNeitherUnknownNorMadeAgain(t *testing.T) {
 
 	bob.Restart()
 	hash := paid.Preimage.Hash()
-	for _, request := range []any{&op.GetInvoice{Hash: hash}, &op.AddInvoice{Hash: hash}, &op.SettleInvoice{Preimage: paid.Preimage}} {
+	for _, request := range []op.Request{&op.GetInvoice{Hash: hash}, &op.AddInvoice{Hash: hash}, &op.SettleInvoice{Preimage: paid.Preimage}} {
 		refusal, _ := h.askShard(bob.Node, request).(*op.Error)
 		require.ErrorContains(t, refusal, "was paid, and its record has been pruned")
 	}

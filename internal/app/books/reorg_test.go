@@ -18,7 +18,7 @@ type overtaken struct {
 	times int
 }
 
-func (s *overtaken) Ask(to group.Index, request any) (any, error) {
+func (s *overtaken) Ask(to group.Index, request op.Request) (any, error) {
 	answer, err := s.source.Ask(to, request)
 	if wallet, ok := answer.(*op.WalletBooks); ok && s.times > 0 {
 		s.times--

@@ -22,7 +22,7 @@ type busyHub struct {
 	gaps map[bool]int
 }
 
-func (s busyHub) Ask(to group.Index, request any) (any, error) {
+func (s busyHub) Ask(to group.Index, request op.Request) (any, error) {
 	s.Advance(time.Millisecond)
 	s.before(request)
 	call := s.hub.Groups[to].Call(request)
@@ -32,7 +32,7 @@ func (s busyHub) Ask(to group.Index, request any) (any, error) {
 	return call.Answer, nil
 }
 
-func (s busyHub) AskShards(request any) (answers []any, _ error) {
+func (s busyHub) AskShards(request op.Request) (answers []any, _ error) {
 	if r, ok := request.(*op.GetTransit); ok {
 		for _, gap := range r.Gaps {
 			s.gaps[gap.Received > gap.Sent]++

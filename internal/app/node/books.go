@@ -63,11 +63,11 @@ func (s booksSource) export(write func(*ledger.Entry) error, patience time.Time)
 	return summary, err
 }
 
-func (s booksSource) Ask(to group.Index, request any) (any, error) {
+func (s booksSource) Ask(to group.Index, request op.Request) (any, error) {
 	return s.ask(s.ctx, to, request)
 }
 
-func (s booksSource) AskShards(request any) ([]any, error) {
+func (s booksSource) AskShards(request op.Request) ([]any, error) {
 	owners := s.shards.Owners()
 	if feed.ReadsSums(request) {
 		owners = append(owners, s.emptied...)
@@ -80,7 +80,7 @@ func (s booksSource) AskShards(request any) ([]any, error) {
 	return byShard, err
 }
 
-func (s booksSource) ask(ctx context.Context, to group.Index, request any) (any, error) {
+func (s booksSource) ask(ctx context.Context, to group.Index, request op.Request) (any, error) {
 	return promptly(ctx, readPatience, func(ctx context.Context) (any, error) {
 		rows, lists := request.(*op.ListRows)
 		switch {

@@ -26,7 +26,7 @@ const maxFanOut = 64
 
 // send returns a group's answer, which may be a refusal. A request for a slot that has moved is repeated at the new
 // owner, just as the Host repeats one for a new leader.
-func (n *Node) send(ctx context.Context, to group.Index, request any) (any, error) {
+func (n *Node) send(ctx context.Context, to group.Index, request op.Request) (any, error) {
 	for hops := redirects(0); ; {
 		answer, err := n.sendOnce(ctx, to, request)
 		wrong, ok := answer.(*slot.WrongGroup)
@@ -43,7 +43,7 @@ func (n *Node) send(ctx context.Context, to group.Index, request any) (any, erro
 	}
 }
 
-func (n *Node) sendOnce(ctx context.Context, to group.Index, request any) (any, error) {
+func (n *Node) sendOnce(ctx context.Context, to group.Index, request op.Request) (any, error) {
 	answer, err := n.host.Call(ctx, n.groupID(to), request)
 	if hasCode(err, op.Unavailable) {
 		// The Host stopped with the request in hand, so unlike after a refusal the outcome is unknown.
@@ -55,14 +55,11 @@ func (n *Node) sendOnce(ctx context.Context, to group.Index, request any) (any, 
 	return answer, err
 }
 
-// movesMoney names the requests without a key that can. One that a new leader has no room for may have been carried
+// movesMoney reports whether a request without a key can. One that a new leader has no room for may have been carried
 // out by the last.
-func movesMoney(request any) bool {
-	switch request.(type) {
-	case *op.SettleInvoice, *op.CancelInvoice, *op.Close, *op.CancelSplice, *op.BumpSplice, *op.BumpTx, *op.BumpSettlement:
-		return true
-	}
-	return false
+func movesMoney(request op.Request) bool {
+	_, keyed := request.(*op.Keyed)
+	return !keyed && request.Effect() >= op.Ends
 }
 
 // promptly runs do, and fails as unavailable if that takes longer than limit. It is for the reads of a stream, which has no deadline.
@@ -77,7 +74,7 @@ func promptly[A any](ctx context.Context, limit time.Duration, do func(context.C
 }
 
 // ask asks one group. A refusal comes back as an error.
-func (n *Node) ask(ctx context.Context, to group.Index, request any) (any, error) {
+func (n *Node) ask(ctx context.Context, to group.Index, request op.Request) (any, error) {
 	answer, err := n.send(ctx, to, request)
 	if refused, ok := answer.(*op.Error); ok {
 		return nil, refused
@@ -86,7 +83,7 @@ func (n *Node) ask(ctx context.Context, to group.Index, request any) (any, error
 }
 
 // call asks one group, which answers with an A or an error.
-func call[A any](ctx context.Context, n *Node, to group.Index, request any) (*A, error) {
+func call[A any](ctx context.Context, n *Node, to group.Index, request op.Request) (*A, error) {
 	answer, err := n.send(ctx, to, request)
 	if err != nil {
 		return nil, err
@@ -121,7 +118,7 @@ func fanOut[A any](ctx context.Context, groups []group.Index, ask func(context.C
 }
 
 // callChannel asks the shard that an alias names.
-func callChannel[A any](ctx context.Context, n *Node, alias ln.ShortID, request any) (*A, error) {
+func callChannel[A any](ctx context.Context, n *Node, alias ln.ShortID, request op.Request) (*A, error) {
 	to, err := n.shardOfAlias(alias)
 	if err != nil {
 		return nil, err
@@ -132,7 +129,7 @@ func callChannel[A any](ctx context.Context, n *Node, alias ln.ShortID, request 
 func (n *Node) shardOf(key []byte) group.Index { return n.slots().OwnerOfKey(key) }
 
 // shardFor is for a request that names a slot.
-func (n *Node) shardFor(request any) group.Index {
+func (n *Node) shardFor(request op.Request) group.Index {
 	d := n.slots()
 	s, _ := op.SlotOf(request, d)
 	return d.Owner(s)

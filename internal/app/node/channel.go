@@ -185,7 +185,7 @@ func (n *Node) channelPage(ctx context.Context, m *slot.Map, r *op.ListChannels)
 	}
 }
 
-func (n *Node) shardChannels(ctx context.Context, shard group.Index, request any) ([]op.Channel, error) {
+func (n *Node) shardChannels(ctx context.Context, shard group.Index, request op.Request) ([]op.Channel, error) {
 	answer, err := call[op.Channels](ctx, n, shard, request)
 	if err != nil {
 		return nil, err

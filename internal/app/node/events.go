@@ -195,7 +195,7 @@ func (s *stream) wait(g group.Index, origin op.EventOrigin) bool {
 }
 
 // callOccupied is call for a request that is about a group itself. It waits while that has yet to adopt its slots.
-func callOccupied[A any](ctx context.Context, n *Node, to group.Index, request any) (*A, error) {
+func callOccupied[A any](ctx context.Context, n *Node, to group.Index, request op.Request) (*A, error) {
 	return onOneMap(ctx, n, func(*slot.Map) (*A, error) { return call[A](ctx, n, to, request) })
 }
 

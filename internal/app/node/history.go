@@ -53,12 +53,12 @@ func (n *Node) onChainRows(ctx context.Context) (*timeline.OnChain, error) {
 		return nil, err
 	}
 	rows := &timeline.OnChain{Height: wallet.Height, Incoming: n.Incoming(ctx, wallet), Withdrawals: map[string]*op.Withdrawal{}}
-	err = eachRow(ctx, n, group.Control, func(after []byte) any { return &op.ListWithdrawals{After: after, Limit: rowsAtOnce} },
+	err = eachRow(ctx, n, group.Control, func(after []byte) op.Request { return &op.ListWithdrawals{After: after, Limit: rowsAtOnce} },
 		func(key []byte, w *op.Withdrawal) { rows.Withdrawals[string(key)] = w })
 	if err != nil {
 		return nil, err
 	}
-	return rows, eachRow(ctx, n, group.Control, func(after []byte) any { return &op.ListWalletTxs{After: after, Limit: rowsAtOnce} },
+	return rows, eachRow(ctx, n, group.Control, func(after []byte) op.Request { return &op.ListWalletTxs{After: after, Limit: rowsAtOnce} },
 		func(_ []byte, tx *op.WalletTx) { rows.Txs = append(rows.Txs, tx) })
 }
 
@@ -72,11 +72,11 @@ func (n *Node) channelRows(ctx context.Context, rows *timeline.OnChain) error {
 const rowsAtOnce = 1000
 
 func wholeTable[T any](ctx context.Context, n *Node, table op.Table, into *[]*T) error {
-	return eachRow(ctx, n, group.Shard(0), func(after []byte) any { return &op.ListRows{Table: table, After: after, Limit: rowsAtOnce} },
+	return eachRow(ctx, n, group.Shard(0), func(after []byte) op.Request { return &op.ListRows{Table: table, After: after, Limit: rowsAtOnce} },
 		func(_ []byte, row *T) { *into = append(*into, row) })
 }
 
-func eachRow[T any](ctx context.Context, n *Node, from group.Index, request func(after []byte) any, visit func(key []byte, row *T)) error {
+func eachRow[T any](ctx context.Context, n *Node, from group.Index, request func(after []byte) op.Request, visit func(key []byte, row *T)) error {
 	for after := []byte(nil); ; {
 		page, err := call[op.Rows](ctx, n, from, request(after))
 		if err != nil {

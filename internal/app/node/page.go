@@ -76,7 +76,7 @@ func listTable[T any](ctx context.Context, n *Node, table op.Table, p Page) (*Li
 }
 
 // listControl is for a request that the control group answers with Rows.
-func listControl[T any](ctx context.Context, n *Node, request any, size int) (*Listing[T], error) {
+func listControl[T any](ctx context.Context, n *Node, request op.Request, size int) (*Listing[T], error) {
 	rows, err := call[op.Rows](ctx, n, group.Control, request)
 	if err != nil {
 		return nil, err

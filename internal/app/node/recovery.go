@@ -49,7 +49,7 @@ func (n *Node) acceptOnceRecovered(ctx context.Context) {
 	}
 }
 
-func (n *Node) sumRecovery(ctx context.Context, request any) (*op.Recovery, error) {
+func (n *Node) sumRecovery(ctx context.Context, request op.Request) (*op.Recovery, error) {
 	control, err := call[op.Recovery](ctx, n, group.Control, request)
 	if err != nil {
 		return nil, err

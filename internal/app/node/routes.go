@@ -149,7 +149,7 @@ func onOneMap[A any](ctx context.Context, n *Node, read func(*slot.Map) (A, erro
 }
 
 // scoped returns what to send an owner for all its slots. Those of a node that is no hub never move.
-func (n *Node) scoped(m *slot.Map, to group.Index, request any) any {
+func (n *Node) scoped(m *slot.Map, to group.Index, request op.Request) op.Request {
 	if !n.cfg.Coordinator || len(m.Slots(to)) == 0 {
 		return request
 	}
@@ -157,16 +157,16 @@ func (n *Node) scoped(m *slot.Map, to group.Index, request any) any {
 }
 
 // callScoped asks one owner about all the slots that a map gives it.
-func callScoped[A any](ctx context.Context, n *Node, m *slot.Map, to group.Index, request any) (*A, error) {
+func callScoped[A any](ctx context.Context, n *Node, m *slot.Map, to group.Index, request op.Request) (*A, error) {
 	return call[A](ctx, n, to, n.scoped(m, to, request))
 }
 
 // callOwners is callScoped for each of a map's Owners.
-func callOwners[A any](ctx context.Context, n *Node, m *slot.Map, request any) ([]*A, error) {
+func callOwners[A any](ctx context.Context, n *Node, m *slot.Map, request op.Request) ([]*A, error) {
 	return fanOut(ctx, m.Owners(), func(ctx context.Context, to group.Index) (*A, error) { return callScoped[A](ctx, n, m, to, request) })
 }
 
 // callShards asks about every slot once, and fails if any shard does: a partial listing would look complete.
-func callShards[A any](ctx context.Context, n *Node, request any) ([]*A, error) {
+func callShards[A any](ctx context.Context, n *Node, request op.Request) ([]*A, error) {
 	return onOneMap(ctx, n, func(m *slot.Map) ([]*A, error) { return callOwners[A](ctx, n, m, request) })
 }

@@ -98,7 +98,7 @@ func (u *upgrader) rewrite(ctx context.Context, final format.Number) error {
 }
 
 // repeatUntil makes a call again and again, with a pause, until its answer is the one wanted or a lasting refusal.
-func repeatUntil[A any](ctx context.Context, n *Node, to group.Index, request any, pause time.Duration, wanted func(*A) bool) error {
+func repeatUntil[A any](ctx context.Context, n *Node, to group.Index, request op.Request, pause time.Duration, wanted func(*A) bool) error {
 	for {
 		answer, err := call[A](ctx, n, to, request)
 		refused, isRefusal := errors.AsType[*op.Error](err)

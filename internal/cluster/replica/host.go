@@ -409,7 +409,7 @@ func (h *Host) Submit(id GroupID, event any) {
 // leader until one answers. An App's refusal, like an overloaded group's, is an answer of type
 // *op.Error. The error is the context's, or an *op.Error that says that the Host has stopped.
 func (h *Host) Call(ctx context.Context, id GroupID, request any) (any, error) {
-	if !op.IsRoutine(request) {
+	if op.EffectOf(request).Serves() {
 		h.engageMark()
 	}
 	answers := make(chan any, 1)

@@ -143,8 +143,8 @@ type Read struct {
 	Settlement uint64 `cbor:"1,keyasint"`
 }
 
-// IsRoutine implements op.Routine.
-func (*Read) IsRoutine() {}
+// Effect implements op.Request.
+func (*Read) Effect() op.Effect { return op.Looks }
 
 // Reading is the last minute, without the second that is under way.
 type Reading struct {

@@ -11,9 +11,6 @@ type GetCapital struct {
 	IdleSince UnixTime `cbor:"1,keyasint"`
 }
 
-// IsRoutine implements Routine.
-func (*GetCapital) IsRoutine() {}
-
 // Capital is our balance in the open channels, and in those of them that are idle.
 type Capital struct {
 	Open    Holding `cbor:"1,keyasint"`

@@ -10,9 +10,6 @@ type GetStake struct {
 	Hash ln.Hash `cbor:"1,keyasint"`
 }
 
-// IsRoutine implements Routine.
-func (*GetStake) IsRoutine() {}
-
 // Stake answers it.
 type Stake struct {
 	AtRisk bool `cbor:"1,keyasint,omitzero"`

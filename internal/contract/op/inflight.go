@@ -17,9 +17,6 @@ type ListHTLCs struct {
 	Channels []ln.ShortID `cbor:"2,keyasint"`
 }
 
-// IsRoutine implements Routine.
-func (*ListHTLCs) IsRoutine() {}
-
 // Wants reports whether an HTLC matches.
 func (r *ListHTLCs) Wants(channel ln.ShortID, hash ln.Hash) bool {
 	return slices.Contains(r.Channels, channel) || slices.Contains(r.Hashes, hash)

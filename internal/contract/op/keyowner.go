@@ -28,9 +28,6 @@ type GetKeyUse struct {
 	Twin string `cbor:"2,keyasint,omitzero"`
 }
 
-// IsRoutine implements Routine.
-func (*GetKeyUse) IsRoutine() {}
-
 // KeyUse says when a key was bound, if it has been.
 type KeyUse struct {
 	// Shared says that it or its twin was bound before tokens had keys of their own, and Owned that it was bound since.

@@ -40,9 +40,6 @@ type WithdrawOffer struct {
 // ListOffers answers with Offers.
 type ListOffers struct{}
 
-// IsRoutine implements Routine.
-func (*ListOffers) IsRoutine() {}
-
 // Offers has the newest first.
 type Offers struct {
 	Offers []*Offer `cbor:"1,keyasint,omitempty"`
@@ -69,9 +66,6 @@ type PostMessage struct {
 	PathKey curve.Point `cbor:"3,keyasint"`
 	Packet  []byte      `cbor:"4,keyasint"`
 }
-
-// IsRoutine implements Routine.
-func (*PostMessage) IsRoutine() {}
 
 func init() {
 	codec.Register(codec.Messages{

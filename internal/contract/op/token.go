@@ -61,9 +61,6 @@ type GetToken struct {
 	Name string `cbor:"1,keyasint"`
 }
 
-// IsRoutine implements Routine.
-func (*GetToken) IsRoutine() {}
-
 // RotateToken gives a token a new Nonce and puts it in force, and answers with it.
 type RotateToken struct {
 	// Token is the stored one with new terms and a new Issuer. If the stored one has been rotated or revoked since, the answer is Conflict.

@@ -343,7 +343,7 @@ func (r *Reader) letGlance(handle func(event any)) {
 	}
 	r.held = slices.DeleteFunc(r.held, func(event any) bool {
 		call, ok := event.(*group.Call)
-		if !ok || !op.Glances(call.Request) {
+		if !ok || op.EffectOf(call.Request) != op.Reads {
 			return false
 		}
 		handle(call)

@@ -70,3 +70,16 @@ func TestOnlyReadsAreAnsweredBeforeAServerIsHeard(t *testing.T) {
 	require.Equal(t, []any{read}, handled)
 	require.NotEmpty(t, r.Stale())
 }
+
+func TestEveryListIsAnsweredBeforeAServerIsHeard(t *testing.T) {
+	env, source := newDisk(), &distant{tip: 100}
+	blockcursor.Open(env, source, 0)
+	source.lookout.Expected(env.now)
+	r := blockcursor.Open(env, source, 0)
+	r.Glances = true
+	for _, request := range []op.Request{&op.ListOffers{}, &op.ListTokens{}, &op.GetReceiving{}, &op.FindKey{}, &op.GetKeyUse{}} {
+		answered := false
+		r.Deliver([]any{&group.Call{Request: request}}, func(any) { answered = true })
+		require.True(t, answered, "%T", request)
+	}
+}

@@ -6,6 +6,7 @@ import (
 	"harborlane.example/spliced/internal/base/codec"
 	"harborlane.example/spliced/internal/contract/group"
 	"harborlane.example/spliced/internal/contract/keyspace"
+	"harborlane.example/spliced/internal/contract/op"
 )
 
 // maxDetail bounds the bytes that a failed payment adds to the history.
@@ -16,8 +17,8 @@ var batchKey, epochKey = []byte(keyspace.LatestForwards), []byte(keyspace.Forwar
 // GetHead asks a shard for its Head.
 type GetHead struct{}
 
-// IsRoutine implements op.Routine.
-func (*GetHead) IsRoutine() {}
+// Effect implements op.Request.
+func (*GetHead) Effect() op.Effect { return op.Looks }
 
 // Head is the end of a shard's newest Batch. An answer is complete if the archives cover all up to there.
 type Head struct {

@@ -76,24 +76,16 @@ var errHalted = op.Errorf(op.OutcomeUnknown,
 
 // Check returns the refusal of a request, or nil. begun reports whether a keyed one would be answered from the records.
 func (g Gate) Check(request any, begun func(request any) bool) *op.Error {
-	if !g.Halted {
+	if !g.Halted || op.EffectOf(request) != op.Spends {
 		return nil
 	}
 	if keyed, ok := request.(*op.Keyed); ok {
 		request = keyed.Request
-		if _, binds := request.(*op.BindKey); binds && !begun(request) { // The lost state may have bound it to another invoice.
-			return errHalted
-		}
 	}
-	switch request.(type) {
-	case *op.Pay, *op.AddInvoice, *op.Open, *op.Withdraw, *op.RequestSplice, *op.Settle:
-		if !begun(request) {
-			return errHalted
-		}
-	case *op.OrderChannel, *op.CancelSplice, *op.BumpSplice, *op.BumpTx, *op.BumpSettlement:
-		return errHalted
+	if begun(request) {
+		return nil
 	}
-	return nil
+	return errHalted
 }
 
 // EnterEpoch reports whether what waits in the store may be from before a loss. A cluster's first leader

@@ -7,6 +7,7 @@ import (
 	"harborlane.example/spliced/internal/base/ln"
 	"harborlane.example/spliced/internal/contract/group"
 	"harborlane.example/spliced/internal/contract/keyspace"
+	"harborlane.example/spliced/internal/contract/op"
 	"harborlane.example/spliced/internal/contract/slot"
 	"harborlane.example/spliced/internal/groupkit/mail"
 )
@@ -216,8 +217,8 @@ func (m *member) useMap() {
 // GetMap asks any group for its map. GroupMap is the answer.
 type GetMap struct{}
 
-// IsRoutine implements op.Routine.
-func (*GetMap) IsRoutine() {}
+// Effect implements op.Request.
+func (*GetMap) Effect() op.Effect { return op.Looks }
 
 // GroupMap is what one group goes by. A group without slots is not told of other groups' moves.
 type GroupMap struct {

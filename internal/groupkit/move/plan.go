@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"harborlane.example/spliced/internal/contract/group"
+	"harborlane.example/spliced/internal/contract/op"
 	"harborlane.example/spliced/internal/contract/slot"
 )
 
@@ -32,8 +33,9 @@ type (
 	GetPlan struct{}
 )
 
-// IsRoutine implements op.Routine.
-func (*GetPlan) IsRoutine() {}
+func (*Request) Effect() op.Effect { return op.Changes }
+func (*Cancel) Effect() op.Effect  { return op.Changes }
+func (*GetPlan) Effect() op.Effect { return op.Looks }
 
 // Plan is what the control group knows of a hub's groups and moves.
 type Plan struct {

@@ -32,11 +32,11 @@ type (
 	}
 )
 
-// IsRoutine implements op.Routine. A single machine rewrites its rows by itself, as it starts.
-func (*Finalize) IsRoutine() {}
+// Effect implements op.Request. A single machine rewrites its rows by itself, as it starts.
+func (*Finalize) Effect() op.Effect { return op.Tends }
 
-// IsRoutine implements op.Routine.
-func (*Rewrite) IsRoutine() {}
+// Effect implements op.Request.
+func (*Rewrite) Effect() op.Effect { return op.Tends }
 
 var finalKey = []byte(keyspace.FinalFormat)
 

@@ -106,10 +106,8 @@ func classifyAnswer(request, answer any) effect {
 	return effect{}
 }
 
-func reads(request any) bool {
-	_, commitments := op.Unscoped(request).(*op.ReadCommitments)
-	return commitments || op.IsRoutine(request)
-}
+// reads reports whether a request needs nothing of the vault.
+func reads(request any) bool { return !op.EffectOf(request).Serves() }
 
 // classifyMessages takes one write to a peer.
 func classifyMessages(messages []lnwire.Message) effect {

@@ -106,7 +106,6 @@ func (g *gate) admitCall(c waitingCall) (_ *group.Call, until time.Time) {
 	s := g.shipper
 	keyed, isKeyed := c.Request.(*op.Keyed)
 	_, binds := c.Request.(*op.BindKey)
-	_, invoices := op.Unscoped(c.Request).(*op.AddInvoice)
 	var refusal *op.Error
 	switch {
 	case reads(c.Request) || binds:
@@ -117,7 +116,7 @@ func (g *gate) admitCall(c waitingCall) (_ *group.Call, until time.Time) {
 	case s.state == Connecting:
 		g.waiting = append(g.waiting, c)
 		return nil, until
-	case s.hubHeard || !isKeyed && !invoices:
+	case s.hubHeard || op.EffectOf(c.Request) != op.Spends:
 	case g.Now().Before(c.since.Add(hubPatience)):
 		g.waiting = append(g.waiting, c)
 		return nil, c.since.Add(hubPatience)

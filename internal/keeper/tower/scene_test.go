@@ -167,13 +167,13 @@ func eventsOf[E any](t *rig.Tower) (events []*E) {
 // bookkeeper is a books.Node of one shard.
 type bookkeeper struct{ *scene }
 
-func (s bookkeeper) Ask(to group.Index, request any) (any, error) {
+func (s bookkeeper) Ask(to group.Index, request op.Request) (any, error) {
 	call := s.phone.Groups[to].Call(request)
 	s.Run()
 	return call.Answer, nil
 }
 
-func (s bookkeeper) AskShards(request any) ([]any, error) {
+func (s bookkeeper) AskShards(request op.Request) ([]any, error) {
 	answer, err := s.Ask(group.Shard(0), request)
 	return []any{answer}, err
 }

@@ -13,7 +13,7 @@ import (
 )
 
 // Ask implements books.Source.
-func (n *node) Ask(to group.Index, request any) (any, error) {
+func (n *node) Ask(to group.Index, request op.Request) (any, error) {
 	answer := n.try(to, request)
 	if refusal, ok := answer.(*op.Error); ok {
 		return nil, refusal
@@ -22,7 +22,7 @@ func (n *node) Ask(to group.Index, request any) (any, error) {
 }
 
 // AskShards implements books.Source.
-func (n *node) AskShards(request any) (answers []any, err error) {
+func (n *node) AskShards(request op.Request) (answers []any, err error) {
 	owners := n.slots.Owners()
 	if feed.ReadsSums(request) {
 		owners = append(owners, n.emptied()...)

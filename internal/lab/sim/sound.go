@@ -77,7 +77,7 @@ func (w *world) checkSoundNodes() {
 	for _, n := range where(w.nodes, func(n *node) bool { return n.sound() && !n.gone }) {
 		w.count("sound nodes asked for their doubts")
 		n.try(group.Control, &op.GetWallet{})
-		for _, request := range []any{&op.GetTotals{}, &op.GetRecovery{}} {
+		for _, request := range []op.Request{&op.GetTotals{}, &op.GetRecovery{}} {
 			_, err := n.AskShards(request)
 			w.must(err)
 		}

@@ -32,13 +32,13 @@ type bookkeeper struct {
 	node  *rig.Node
 }
 
-func (n bookkeeper) Ask(to group.Index, request any) (any, error) {
+func (n bookkeeper) Ask(to group.Index, request op.Request) (any, error) {
 	call := n.node.Groups[to].Call(request)
 	n.world.Run()
 	return call.Answer, nil
 }
 
-func (n bookkeeper) AskShards(request any) (answers []any, err error) {
+func (n bookkeeper) AskShards(request op.Request) (answers []any, err error) {
 	answers = make([]any, len(n.node.Groups)-1)
 	for i := 0; i < len(answers) && err == nil; i++ {
 		answers[i], err = n.Ask(group.Shard(i), request)

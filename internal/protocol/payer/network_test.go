@@ -239,9 +239,11 @@ func (w *network) books(n *rig.Node) map[ledger.Kind]ln.Msat {
 
 type source struct{ *rig.Node }
 
-func (s source) Ask(to group.Index, request any) (any, error) { return s.Groups[to].Ask(request), nil }
+func (s source) Ask(to group.Index, request op.Request) (any, error) {
+	return s.Groups[to].Ask(request), nil
+}
 
-func (s source) AskShards(request any) (answers []any, _ error) {
+func (s source) AskShards(request op.Request) (answers []any, _ error) {
 	answers = make([]any, len(s.Groups)-1)
 	for i, g := range s.Groups[1:] {
 		if len(s.Slots().Slots(group.Shard(i))) > 0 || feed.ReadsSums(request) {

@@ -16,7 +16,7 @@ import (
 // lateMail reads a hub whose shards hear nothing from each other until all have given their balances.
 type lateMail struct{ *network }
 
-func (s lateMail) Ask(to group.Index, request any) (any, error) {
+func (s lateMail) Ask(to group.Index, request op.Request) (any, error) {
 	call := s.hub.Groups[to].Call(request)
 	for s.Advance(time.Millisecond); call.Answer == nil; {
 		s.Advance(100 * time.Millisecond)
@@ -24,7 +24,7 @@ func (s lateMail) Ask(to group.Index, request any) (any, error) {
 	return call.Answer, nil
 }
 
-func (s lateMail) AskShards(request any) (answers []any, _ error) {
+func (s lateMail) AskShards(request op.Request) (answers []any, _ error) {
 	if _, ok := request.(*op.GetTransit); ok {
 		s.hub.Mail.Drop = nil
 	}
