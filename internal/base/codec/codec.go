@@ -93,6 +93,16 @@ func StoredIn[T any](data []byte, v *T) {
 	}
 }
 
+// CatchUnreadable is deferred, and turns a panic with ErrUnreadable into an error.
+func CatchUnreadable(into *error) {
+	p := recover()
+	if err, _ := p.(error); errors.Is(err, ErrUnreadable) {
+		*into = err
+	} else if p != nil {
+		panic(p)
+	}
+}
+
 var (
 	tagOf  = map[reflect.Type]uint16{}
 	typeOf = map[uint16]reflect.Type{}

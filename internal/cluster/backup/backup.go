@@ -101,7 +101,7 @@ func (s *source) copyGroup(file *writer, from replica.Origin, advance func(bytes
 	for {
 		record, err := readFrame(s.conn)
 		if err != nil {
-			return op.Errorf(op.Unavailable, "machine %d was lost during the backup: %v", s.machine, err)
+			return op.Errorf(op.Unavailable, "machine %d was lost during the backup, or could not read its rows: %v", s.machine, err)
 		}
 		if len(record) == 0 {
 			return nil

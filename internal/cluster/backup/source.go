@@ -8,6 +8,7 @@ import (
 
 	"harborlane.example/spliced/internal/base/codec"
 	"harborlane.example/spliced/internal/cluster/replica"
+	"harborlane.example/spliced/internal/cluster/store"
 )
 
 // The machine that takes a backup has this exchange with each machine that leads a group, itself included:
@@ -60,19 +61,27 @@ func (n Node) agree(conn net.Conn, s *replica.Snapshot) error {
 		return errors.New("the machines did not all take their snapshots in time")
 	}
 	for _, g := range s.Groups {
-		if n.Switching(g.Rows) {
-			return errors.New("slots are being handed from one group to another")
+		if err := n.checkSteady(g.Rows); err != nil {
+			return err
 		}
 	}
 	return writeFrame(conn, codec.Marshal(m))
+}
+
+func (n Node) checkSteady(rows *store.Pinned) (err error) {
+	defer codec.CatchUnreadable(&err)
+	if n.Switching(rows) {
+		return errors.New("slots are being handed from one group to another")
+	}
+	return nil
 }
 
 // sendRows breaks off at any failure, which the other end takes for one.
 func sendRows(conn net.Conn, s *replica.Snapshot) {
 	for _, g := range s.Groups {
 		for more := true; more; {
-			record := g.Rows.Read(recordBytes)
-			if s.Err() != nil || writeFrame(conn, record) != nil {
+			record, err := g.Rows.Read(recordBytes)
+			if err != nil || writeFrame(conn, record) != nil {
 				return
 			}
 			more = record != nil

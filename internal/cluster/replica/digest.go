@@ -15,13 +15,12 @@ const digestSlice, digestEvery = 256 << 10, time.Second / 16
 
 // digestJob is a group's rows, as they were after an entry that its leader has named.
 type digestJob struct {
-	rows     *store.Pinned
-	badReads int64
-	done     func(sum core.Digest, ok bool)
+	rows *store.Pinned
+	done func(sum core.Digest, ok bool)
 }
 
 func (h *Host) queueDigest(rows *store.Pinned, done func(core.Digest, bool)) {
-	if !h.digests.put(digestJob{rows, h.db.BadReads(), done}) {
+	if !h.digests.put(digestJob{rows, done}) {
 		rows.Close()
 	}
 }
@@ -80,11 +79,14 @@ func (h *Host) leadAfter(last *GroupID) *GroupID {
 func (h *Host) digest(job digestJob) (sum core.Digest, ok bool) {
 	defer job.rows.Close()
 	hash := sha256.New()
-	for rows := job.rows.Read(digestSlice); rows != nil; rows = job.rows.Read(digestSlice) {
+	for {
+		rows, err := job.rows.Read(digestSlice)
+		if rows == nil {
+			return core.Digest(hash.Sum(nil)), err == nil
+		}
 		hash.Write(rows)
 		if !h.rest(digestEvery) {
 			return sum, false
 		}
 	}
-	return core.Digest(hash.Sum(nil)), h.db.Err() == nil && h.db.BadReads() == job.badReads
 }

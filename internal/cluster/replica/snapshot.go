@@ -15,11 +15,8 @@ import (
 // resumes, no group's part holds the effect of a message that its sender's part has yet to send.
 type Snapshot struct {
 	Groups []PinnedGroup
-	host   *Host
 	limit  *time.Timer
 	resume func()
-	// badReads is the DB's count from before.
-	badReads int64
 }
 
 // PinnedGroup is one group of a Snapshot.
@@ -34,14 +31,6 @@ func (s *Snapshot) Resume() (inTime bool) {
 	return s.limit.Stop()
 }
 
-// Err must be checked before the end of a group's rows is believed.
-func (s *Snapshot) Err() error {
-	if s.host.db.BadReads() != s.badReads {
-		return op.Errorf(op.Busy, "machine %d has met damage in its stored state; try again once that is repaired", s.host.cfg.Self)
-	}
-	return s.host.db.Err()
-}
-
 // WithSnapshot takes a Snapshot of a node's groups, which pauses them for at most limit, and passes it to use. The
 // Host cannot close meanwhile, so use must return soon after the node or the mesh has stopped.
 func (h *Host) WithSnapshot(node uint32, limit time.Duration, use func(*Snapshot) error) error {
@@ -50,7 +39,7 @@ func (h *Host) WithSnapshot(node uint32, limit time.Duration, use func(*Snapshot
 	}
 	defer h.snapshotting.Unlock()
 	resumed := make(chan struct{})
-	s := &Snapshot{host: h, badReads: h.db.BadReads(), resume: sync.OnceFunc(func() { close(resumed) })}
+	s := &Snapshot{resume: sync.OnceFunc(func() { close(resumed) })}
 	s.limit = time.AfterFunc(limit, s.resume)
 	defer s.Resume()
 	pinned := make(chan []PinnedGroup, len(h.workers))

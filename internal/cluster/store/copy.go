@@ -33,8 +33,8 @@ func (g *Group) SnapshotAfter(earlier *Snapshot) *Snapshot {
 	return &Snapshot{c, earlier.rest, earlier.skipsHistory, earlier.skipped}
 }
 
-// Read returns the next record of about size bytes, or nil at the end.
-func (s *Snapshot) Read(size int) []byte {
+// Read returns the next record of about size bytes, or nil at the end. After an error it only repeats that.
+func (s *Snapshot) Read(size int) ([]byte, error) {
 	var w writer
 	for len(w.record) < size {
 		key, value := s.cursor.next()
@@ -49,17 +49,17 @@ func (s *Snapshot) Read(size int) []byte {
 		}
 		w.write(key, value, false)
 	}
+	if s.cursor.err != nil {
+		return nil, s.cursor.err
+	}
 	if w.record != nil {
 		s.rest = append(w.last, 0)
 	}
-	return w.record
+	return w.record, nil
 }
 
 // Close may be called more than once.
-func (s *Snapshot) Close() {
-	s.cursor.close()
-	s.cursor = new(cursor)
-}
+func (s *Snapshot) Close() { s.cursor.close() }
 
 // Replacement is another machine's Snapshot, arriving beside a group's own state. Its writes may
 // run on any goroutine, in the same queue as the group's checkpoints.

@@ -7,7 +7,8 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 )
 
-// cursor merges tables and pebble into one ordered run of live keys.
+// cursor merges tables and pebble into one ordered run of live keys. The first failed read ends it, so what it
+// has given is always a prefix of that run.
 type cursor struct {
 	db     *DB
 	space  space
@@ -15,10 +16,20 @@ type cursor struct {
 	stored *pebble.Iterator
 	skip   int  // the length of the group's prefix on pebble's keys
 	behind bool // stored is on a key that has been used
+	err    error
 }
 
 // open starts at from, which is not below prefix. newest lies over everything that is applied.
 func (g *Group) open(prefix, from []byte, newest []cell) *cursor {
+	c := g.capture(prefix, from, newest)
+	if c.stored != nil && !c.stored.First() {
+		c.check()
+	}
+	return c
+}
+
+// capture is open for a cursor that reads nothing until its first seek.
+func (g *Group) capture(prefix, from []byte, newest []cell) *cursor {
 	c := &cursor{db: g.db, space: g.space}
 	c.layers = [...][]cell{newest, g.dirty.sorted(prefix, from), nil}
 	if g.frozen != nil {
@@ -33,10 +44,9 @@ func (g *Group) open(prefix, from []byte, newest []cell) *cursor {
 	}
 	stored, err := g.db.pebble.NewIter(&pebble.IterOptions{LowerBound: lower, UpperBound: upper})
 	if err != nil {
-		g.db.fail(err)
+		c.fail(err)
 		return c
 	}
-	stored.First()
 	c.stored, c.skip = stored, len(lower)-len(from)
 	return c
 }
@@ -57,17 +67,32 @@ func (c *cursor) seek(from []byte) {
 		c.layers[i] = layer[first:]
 	}
 	if c.stored != nil {
-		c.stored.SeekGE(c.space.key(nil, from))
-		c.behind = false
+		if c.behind = false; !c.stored.SeekGE(c.space.key(nil, from)) {
+			c.check()
+		}
 	}
 }
 
-// next returns a key and value that are valid until the next call. The value is nil at the end.
+// check follows each move of stored that finds no key, since pebble forgets an error at the next seek.
+func (c *cursor) check() {
+	if err := c.stored.Error(); err != nil {
+		_ = c.stored.Close() // It repeats that error.
+		c.fail(err)
+	}
+}
+
+func (c *cursor) fail(err error) {
+	c.db.readFailed(groupSpan(c.space.id), err)
+	*c = cursor{err: err}
+}
+
+// next returns a key and value that are valid until the next call. The value is nil at the end, and once err is set.
 func (c *cursor) next() (key, value []byte) {
 	for value == nil {
 		if c.behind {
-			c.stored.Next()
-			c.behind = false
+			if c.behind = false; !c.stored.Next() {
+				c.check()
+			}
 		}
 		var lowest *cell
 		for _, layer := range &c.layers {
@@ -78,8 +103,12 @@ func (c *cursor) next() (key, value []byte) {
 		if c.stored != nil && c.stored.Valid() {
 			key := c.stored.Key()[c.skip:]
 			if lowest == nil || bytes.Compare(key, lowest.key) < 0 {
-				c.behind = true
-				return key, c.stored.Value()
+				if value, err := c.stored.ValueAndErr(); err == nil {
+					c.behind = true
+					return key, value
+				}
+				c.check()
+				return nil, nil
 			}
 			c.behind = bytes.Equal(key, lowest.key)
 		}
@@ -96,12 +125,12 @@ func (c *cursor) next() (key, value []byte) {
 	return key, value
 }
 
-// close is where an error in reading pebble comes to light.
+// close keeps only the error.
 func (c *cursor) close() {
 	if c.stored != nil {
 		if err := c.stored.Close(); err != nil {
-			c.db.readFailed(groupSpan(c.space.id), err)
+			c.fail(err)
 		}
-		c.stored, c.behind = nil, false
 	}
+	*c = cursor{err: c.err}
 }

@@ -48,8 +48,6 @@ type damage struct {
 	tolerated atomic.Bool
 	// span holds all the damage that has been found and not excised. It is nil if there is none.
 	span atomic.Pointer[span]
-	// badReads counts the reads that met damage.
-	badReads atomic.Int64
 	// writing is held for reading by each write, and for writing by Excise.
 	writing sync.RWMutex
 
@@ -86,7 +84,7 @@ func (db *DB) TolerateDamage() error {
 }
 
 func (db *DB) tolerates(err error) bool {
-	return db.damage.tolerated.Load() && pebble.IsCorruptionError(err)
+	return db.damage.tolerated.Load() && isDamage(err)
 }
 
 // setMark writes a key from marksStart on. A nil value deletes it.
@@ -131,7 +129,6 @@ func (db *DB) readFailed(keys span, err error) {
 		db.fail(err)
 		return
 	}
-	db.damage.badReads.Add(1)
 	db.damage.add(keys)
 }
 
@@ -150,7 +147,6 @@ func (db *DB) onCorruption(info pebble.DataCorruptionInfo) {
 		db.fail(info.Details)
 		return
 	}
-	d.badReads.Add(1)
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	if !d.located[info.Path] {
@@ -164,9 +160,6 @@ func (db *DB) onBackgroundError(err error) {
 		db.abandon(err)
 	}
 }
-
-// BadReads counts the reads that have met damage. One that takes long can be trusted if the count has not changed meanwhile.
-func (db *DB) BadReads() int64 { return db.damage.badReads.Load() }
 
 // Damaged reports whether the group's reads may have missed keys. It stays true until Excise.
 func (g *Group) Damaged() bool { return g.db.damage.span.Load().holds(g.id) }

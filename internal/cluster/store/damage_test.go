@@ -181,7 +181,7 @@ func TestADBWithADamagedFooterOpensAndIsRepaired(t *testing.T) {
 	require.NoError(t, dir.Verify())
 	r.db, err = store.OpenTolerant(vfs.Default, r.dir, 1<<20)
 	require.NoError(t, err)
-	for r.db.BadReads() == 0 && r.db.Err() == nil { // until pebble has read the footer
+	for !(&store.Scrubber{DB: r.db}).Urgent() && r.db.Err() == nil { // until pebble has read the footer
 		time.Sleep(time.Millisecond)
 	}
 	require.NoError(t, r.db.TolerateDamage())

@@ -22,8 +22,8 @@ import (
 
 // DB is the checkpointed state of all groups. It is safe for concurrent use.
 //
-// Reads return no errors, because state machines could do nothing with them. A failed read breaks
-// the DB instead, or makes a group Damaged, and the caller must check both before it acts on what it has read.
+// A failed read ends at once, and has by then broken the DB or made its group Damaged. A Snapshot and a Pinned also give
+// the error. A Draft does not, because a state machine could do nothing with it, so its Step must be checked before it takes effect.
 type DB struct {
 	pebble  *pebble.DB
 	dir     string
@@ -71,7 +71,7 @@ func openDB(fs vfs.FS, dir string, cacheBytes int64, mode openMode) (*DB, error)
 	db := &DB{dir: dir, broken: make(chan struct{}), released: make(chan struct{})}
 	db.damage.reported, db.damage.located = map[string]bool{}, map[string]bool{}
 	db.damage.tolerated.Store(mode == tolerant)
-	db.files = &fencedFS{FS: fs, db: db}
+	db.files = &fencedFS{FS: sectorFS{fs}, db: db}
 	options := &pebble.Options{
 		FS:                 pacedFS{orderedFS{db.files, db}, db},
 		ReadOnly:           mode == readOnly,

@@ -53,13 +53,13 @@ func (r *Replacement) LacksHistory(term, index uint64) { r.gap = &Gap{term, inde
 
 // ReadHistory returns a record of about size bytes of penalty history, under some later records, and the key at which to go on.
 // That is nil at the end.
-func (g *Group) ReadHistory(from []byte, size int, later ...[]byte) (rows, next []byte) {
+func (g *Group) ReadHistory(from []byte, size int, later ...[]byte) (rows, next []byte, err error) {
 	s := Snapshot{cursor: g.open(historyStart, from, tableOf(later).sorted(historyStart, from))}
 	defer s.Close()
-	if rows = s.Read(size); len(rows) < size {
-		return rows, nil
+	if rows, err = s.Read(size); len(rows) < size {
+		return rows, nil, err
 	}
-	return rows, s.rest
+	return rows, s.rest, nil
 }
 
 // Backfill is the first rows of a Gap, on their way into pebble.

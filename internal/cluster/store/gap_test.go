@@ -41,7 +41,7 @@ func TestABackfilledGroupEqualsItsSource(t *testing.T) {
 		}
 
 		snapshot, state := source.SnapshotWithoutHistory(), g.Replace()
-		require.NoError(t, state.Write(snapshot.Read(math.MaxInt)))
+		require.NoError(t, state.Write(pieces(t, snapshot.Read, math.MaxInt)...))
 		require.True(t, snapshot.Skipped())
 		state.LacksHistory(1, 100)
 		require.NoError(t, g.Adopt(state, nil)())
@@ -59,7 +59,9 @@ func TestABackfilledGroupEqualsItsSource(t *testing.T) {
 				queue = append(queue, g.Freeze(nil))
 			case n == 1 && !backfilling && g.Gap() != nil:
 				from := []*Group{source, stale}[random.IntN(2)]
-				queue, backfilling = append(queue, g.Backfill(from.ReadHistory(g.Gap().From, 10))), true
+				rows, next, err := from.ReadHistory(g.Gap().From, 10)
+				require.NoError(t, err)
+				queue, backfilling = append(queue, g.Backfill(rows, next)), true
 			case n == 2 && len(queue) > 0:
 				require.NoError(t, queue[0].Save())
 				queue[0].Release()

@@ -2,16 +2,19 @@ package store
 
 import (
 	"bytes"
+	"fmt"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
+
+	"harborlane.example/spliced/internal/base/codec"
 )
 
 // Pinned is a Snapshot that costs the group's goroutine only a copy of its index. Another goroutine reads it, and does the
 // sorting. It must be closed before the DB is.
 type Pinned struct {
 	snapshot Snapshot
-	space    space
+	reading  bool
 	// These are dropped once they have been sorted into the snapshot.
 	later         [][]byte
 	dirty, frozen *table
@@ -20,11 +23,11 @@ type Pinned struct {
 // Pin captures what the group has applied, under some later records that must never change.
 func (g *Group) Pin(later ...[]byte) *Pinned {
 	stored := Group{db: g.db, space: g.space, inPebble: g.inPebble}
-	return &Pinned{Snapshot{cursor: stored.open(nil, nil, nil)}, g.space, slices.Clone(later), g.dirty.copy(), g.frozen}
+	return &Pinned{snapshot: Snapshot{cursor: stored.capture(nil, nil, nil)}, later: slices.Clone(later), dirty: g.dirty.copy(), frozen: g.frozen}
 }
 
 func (p *Pinned) sort() {
-	if p.dirty == nil {
+	if p.dirty == nil || p.snapshot.cursor.err != nil {
 		return
 	}
 	for i, t := range []*table{tableOf(p.later), p.dirty, p.frozen} {
@@ -35,51 +38,63 @@ func (p *Pinned) sort() {
 	p.later, p.dirty, p.frozen = nil, nil, nil
 }
 
-// Get returns nil if there is no such key. It must come before the first Read.
-func (p *Pinned) Get(key []byte) []byte {
+// Get returns nil if there is no such key. Like Scan, it must come before the first Read.
+func (p *Pinned) Get(key []byte) (value []byte) {
 	p.sort()
-	c := p.snapshot.cursor
-	for _, layer := range c.layers {
+	for _, layer := range p.snapshot.cursor.layers {
 		if i, found := slices.BinarySearchFunc(layer, cell{key: key}, byKey); found {
 			return layer[i].value
 		}
 	}
-	if c.stored == nil {
-		return nil
-	}
-	defer c.stored.First()
-	if c.stored.SeekGE(p.space.key(nil, key)) && bytes.Equal(c.stored.Key()[c.skip:], key) {
-		return bytes.Clone(c.stored.Value())
-	}
-	return nil
+	p.Scan(key, nil, func(first, stored []byte) bool {
+		if len(first) == len(key) {
+			value = bytes.Clone(stored)
+		}
+		return false
+	})
+	return value
 }
 
-// Scan is a Draft's. Like Get, it must come before the first Read.
+// Scan is a Draft's. But nobody checks the DB after it, so a failed read panics with codec.ErrUnreadable, as
+// a row that cannot be decoded does. Other rows can still be read afterwards.
 func (p *Pinned) Scan(prefix, from []byte, visit func(key, value []byte) bool) {
 	if bytes.Compare(from, prefix) < 0 {
 		from = prefix
 	}
 	p.sort()
-	c := *p.snapshot.cursor
-	if c.stored != nil {
-		var err error
-		if c.stored, err = c.stored.Clone(pebble.CloneOptions{}); err != nil {
-			c.db.fail(err)
-			return
-		}
-		defer c.close()
-	}
+	c := p.snapshot.cursor.within(prefix)
+	defer c.close()
 	c.seek(from)
 	for {
 		if key, value := c.next(); value == nil || !bytes.HasPrefix(key, prefix) || !visit(key, value) {
-			return
+			break
 		}
+	}
+	if c.err != nil {
+		panic(fmt.Errorf("a stored %w: %w", codec.ErrUnreadable, c.err))
 	}
 }
 
-// Read is a Snapshot's. The caller must check the DB's Err and BadReads before it takes nil for the end.
-func (p *Pinned) Read(size int) []byte {
+// within returns a cursor over the same rows, which reads no block beyond a prefix, and nothing until its first seek.
+func (c *cursor) within(prefix []byte) *cursor {
+	clone := *c
+	if c.stored != nil {
+		bounds := &pebble.IterOptions{LowerBound: c.space.key(nil, prefix), UpperBound: successor(c.space.key(nil, prefix))}
+		var err error
+		if clone.stored, err = c.stored.Clone(pebble.CloneOptions{IterOptions: bounds}); err != nil {
+			clone.fail(err)
+		}
+	}
+	return &clone
+}
+
+// Read is a Snapshot's.
+func (p *Pinned) Read(size int) ([]byte, error) {
 	p.sort()
+	if !p.reading {
+		p.reading = true
+		p.snapshot.cursor.seek(nil)
+	}
 	return p.snapshot.Read(size)
 }
 

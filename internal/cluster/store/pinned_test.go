@@ -41,7 +41,7 @@ func TestAPinnedGroupStaysAsItWas(t *testing.T) {
 		require.Equal(t, c.want, keys, c)
 	}
 	var pairs []string
-	for r := pinned.Read(1); r != nil; r = pinned.Read(1) {
+	for _, r := range pieces(t, pinned.Read, 1) {
 		require.NoError(t, EachWrite(r, func(key, value []byte) { pairs = append(pairs, string(key), string(value)) }))
 	}
 	require.Equal(t, []string{"a", "stored", "b", "frozen", "d", "recent", "e", "stored"}, pairs)

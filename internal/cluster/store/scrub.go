@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"io/fs"
 	"slices"
-	"syscall"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/sstable"
@@ -85,7 +84,7 @@ func (db *DB) tables() (map[string][]pebble.SSTableInfo, error) {
 	levels, err := db.pebble.SSTables()
 	byPath := map[string][]pebble.SSTableInfo{}
 	for _, table := range slices.Concat(levels...) {
-		path := db.files.PathJoin(db.dir, table.BackingSSTNum.String()+".sst")
+		path := db.files.PathJoin(db.dir, table.BackingSSTNum.String()+tableSuffix)
 		byPath[path] = append(byPath[path], table)
 	}
 	return byPath, err
@@ -97,13 +96,11 @@ func (db *DB) stillHas(path string, table pebble.SSTableInfo) bool {
 	return err != nil || slices.ContainsFunc(tables[path], func(t pebble.SSTableInfo) bool { return t.FileNum == table.FileNum })
 }
 
-func isDamage(err error) bool { return pebble.IsCorruptionError(err) || errors.Is(err, syscall.EIO) }
-
 // check returns a span that holds all of a table's damage, or nil.
 func (s *Scrubber) check(path string, table pebble.SSTableInfo) (*span, error) {
 	whole := spanOf(table.Smallest.UserKey).join(spanOf(table.Largest.UserKey))
 	f, err := s.DB.files.Open(path)
-	if errors.Is(err, fs.ErrNotExist) {
+	if errors.Is(err, fs.ErrNotExist) || isDamage(err) {
 		return &whole, nil
 	} else if err != nil {
 		return nil, err

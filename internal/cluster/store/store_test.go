@@ -154,7 +154,7 @@ func TestReplacementIsAllOrNothing(t *testing.T) {
 	checkpoint(t, g, "old mark")
 	require.NoError(t, g.Replace().Write(record("broken", "off")))
 	r := g.Replace()
-	for piece := snapshot.Read(1); piece != nil; piece = snapshot.Read(1) {
+	for _, piece := range pieces(t, snapshot.Read, 1) {
 		require.NoError(t, r.Write(piece))
 	}
 	require.NoError(t, g.db.Sync())
@@ -193,7 +193,7 @@ func FuzzRecord(f *testing.F) {
 	f.Fuzz(func(t *testing.T, data []byte) {
 		g, copied := new(Group), new(Group)
 		if g.Apply(data) == nil {
-			require.NoError(t, copied.Apply(g.Snapshot().Read(math.MaxInt)))
+			require.NoError(t, copied.Apply(slices.Concat(pieces(t, g.Snapshot().Read, math.MaxInt)...)))
 			require.Equal(t, scan(NewDraft(g), "", ""), scan(NewDraft(copied), "", ""))
 		}
 	})

@@ -81,7 +81,7 @@ func TestABusyTableReadsAsAMap(t *testing.T) {
 		require.Len(t, scan(draft, "", ""), 2*len(model))
 
 		copied := map[string]string{}
-		for piece := snapshot.Read(1000); piece != nil; piece = snapshot.Read(1000) {
+		for _, piece := range pieces(t, snapshot.Read, 1000) {
 			require.NoError(t, EachWrite(piece, func(key, value []byte) { copied[string(key)] = string(value) }))
 		}
 		require.Equal(t, then, copied)

@@ -105,11 +105,9 @@ func (s *raftGroup) onHistoryRequest(from int, q *historyRequest) error {
 	if !s.unsound() && (s.applied >= q.Since.Index || s.log.holds(q.Since)) {
 		// This replica may not know that the entry is committed, if it has had no leader since.
 		at := max(s.applied, q.Since.Index)
-		p.At = s.log.at(at)
-		p.Rows, p.Next = s.data.ReadHistory(q.From, pieceBytes, s.unapplied(at)...)
-	}
-	if s.unsound() { // The read may have met damage.
-		p = &historyPiece{From: q.From}
+		if rows, next, err := s.data.ReadHistory(q.From, pieceBytes, s.unapplied(at)...); err == nil {
+			p.At, p.Rows, p.Next = s.log.at(at), rows, next
+		}
 	}
 	s.tell(from, historyPiecePacket, p)
 	return nil

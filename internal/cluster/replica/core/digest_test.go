@@ -14,10 +14,15 @@ import (
 func digestOf(rows *store.Pinned) core.Digest {
 	defer rows.Close()
 	hash := sha256.New()
-	for record := rows.Read(1 << 20); record != nil; record = rows.Read(1 << 20) {
+	for {
+		record, err := rows.Read(1 << 20)
+		if err != nil {
+			return core.Digest{}
+		} else if record == nil {
+			return core.Digest(hash.Sum(nil))
+		}
 		hash.Write(record)
 	}
-	return core.Digest(hash.Sum(nil))
 }
 
 var oddKey = []byte("odd")

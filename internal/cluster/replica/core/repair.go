@@ -128,7 +128,7 @@ func (c *Core) Refill(id GroupID) (done bool) {
 	return true
 }
 
-// withholds reports whether a piece may rest on rows that were not read whole.
+// withholds reports whether a piece rests on the rows of a replica that is unsound.
 func (s *raftGroup) withholds(p *piece, f *fetch) bool {
 	return s.unsound() && (p.Snapshot || terms.Era(s.log.at(s.applied).Term) > terms.Era(f.Applied.Term))
 }

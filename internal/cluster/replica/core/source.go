@@ -132,16 +132,17 @@ func (s *raftGroup) onFetch(from int, f *fetch) error {
 	if f.Hold {
 		return nil
 	}
-	for ahead := f.Piece - src.piece.Number; 0 < ahead && ahead <= maxPiecesAhead && !src.piece.Final; ahead-- {
-		s.nextPiece(src)
+	var err error
+	for ahead := f.Piece - src.piece.Number; 0 < ahead && ahead <= maxPiecesAhead && !src.piece.Final && err == nil; ahead-- {
+		err = s.nextPiece(src)
 		src.made[src.piece.Number%maxPiecesAhead] = src.piece
 	}
-	if f.Piece > src.piece.Number {
+	if err == nil && f.Piece > src.piece.Number {
 		// A late first request has begun the copy again. Or the receiver has asked past the end, and never gets to this answer.
 		s.tell(from, piecePacket, &piece{Nonce: f.Nonce, Number: f.Piece, Refused: true})
 		return nil
 	}
-	if s.withholds(&src.piece, f) {
+	if err != nil || s.withholds(&src.piece, f) {
 		// A refusal of the first piece would only have it asked for again. After an empty one, the next is refused. No
 		// later piece may be empty, since those after it may already have left.
 		s.closeSource(from)
@@ -152,17 +153,21 @@ func (s *raftGroup) onFetch(from int, f *fetch) error {
 	return nil
 }
 
-func (s *raftGroup) nextPiece(src *source) {
+func (s *raftGroup) nextPiece(src *source) error {
 	p := &src.piece
 	p.Number, p.Records, p.Entries = p.Number+1, nil, nil
 	if src.phase == sendingKeys {
-		if keys := src.snapshot.Read(pieceBytes); keys != nil {
+		keys, err := src.snapshot.Read(pieceBytes)
+		if err != nil {
+			return err
+		}
+		if keys != nil {
 			p.Records = [][]byte{keys}
 			if weigh(s.log.after(src.at)) > s.core.RetainBytes {
 				src.phase = sendingRecords
 				src.snapshot.Close()
 			}
-			return
+			return nil
 		}
 		src.phase, p.LacksHistory = sendingLastRecords, src.snapshot.Skipped()
 	}
@@ -172,15 +177,16 @@ func (s *raftGroup) nextPiece(src *source) {
 			p.Records = append(p.Records, e.Data)
 		}
 		if src.at += uint64(len(applied)); src.at < s.applied {
-			return
+			return nil
 		}
 		if src.phase == sendingRecords {
 			src.phase, src.snapshot = sendingKeys, s.data.SnapshotAfter(src.snapshot)
-			return
+			return nil
 		}
 		s.endWithEntries(src, s.applied)
 	}
 	p.Entries, _ = firstEntries(src.entries, pieceBytes)
 	src.entries = src.entries[len(p.Entries):]
 	p.Final = len(src.entries) == 0
+	return nil
 }
