@@ -209,17 +209,22 @@ func (db *DB) excise(cut span, marks map[string][]byte) error {
 		return db.pebble.Excise(context.Background(), keys)
 	}
 	path := db.files.PathJoin(db.dir, "marks.tmp")
-	f, err := db.files.Create(path, vfs.WriteCategoryUnspecified)
+	if err := writeTable(db.files, path, db.options.MakeWriterOptions(0, db.pebble.TableFormat()), marks); err != nil {
+		return err
+	}
+	_, err := db.pebble.IngestAndExcise(context.Background(), []string{path}, nil, nil, keys)
+	return err
+}
+
+// writeTable makes a file for pebble to ingest.
+func writeTable(files vfs.FS, path string, options sstable.WriterOptions, rows map[string][]byte) error {
+	f, err := files.Create(path, vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
 	}
-	w := sstable.NewWriter(objstorageprovider.NewFileWritable(f), db.options.MakeWriterOptions(0, db.pebble.TableFormat()))
-	for _, key := range slices.Sorted(maps.Keys(marks)) {
-		err = errors.Join(err, w.Set([]byte(key), marks[key]))
+	w := sstable.NewWriter(objstorageprovider.NewFileWritable(f), options)
+	for _, key := range slices.Sorted(maps.Keys(rows)) {
+		err = errors.Join(err, w.Set([]byte(key), rows[key]))
 	}
-	if err := errors.Join(err, w.Close()); err != nil {
-		return err
-	}
-	_, err = db.pebble.IngestAndExcise(context.Background(), []string{path}, nil, nil, keys)
-	return err
+	return errors.Join(err, w.Close())
 }

@@ -73,7 +73,7 @@ func openDB(fs vfs.FS, dir string, cacheBytes int64, mode openMode) (*DB, error)
 	db.damage.tolerated.Store(mode == tolerant)
 	db.files = &fencedFS{FS: sectorFS{fs}, db: db}
 	options := &pebble.Options{
-		FS:                 pacedFS{orderedFS{db.files, db}, db},
+		FS:                 pacedFS{orderedFS{db.files}, db},
 		ReadOnly:           mode == readOnly,
 		DisableWAL:         true,
 		FormatMajorVersion: pebble.FormatTableFormatV6,

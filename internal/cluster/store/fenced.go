@@ -89,3 +89,24 @@ func (f fencedFile) Write(p []byte) (n int, err error) {
 	})
 	return n, err
 }
+
+func (fs *fencedFS) OpenDir(name string) (vfs.File, error) {
+	f, err := fs.FS.OpenDir(name)
+	if err != nil {
+		return nil, err
+	}
+	return folder{f, fs.db}, nil
+}
+
+// folder breaks the DB at a failed flush, for which pebble would panic.
+type folder struct {
+	vfs.File
+	db *DB
+}
+
+func (f folder) Sync() error {
+	if err := f.File.Sync(); err != nil {
+		f.db.abandon(err)
+	}
+	return nil
+}

@@ -10,10 +10,7 @@ import (
 
 // orderedFS mends how pebble changes its manifest. Pebble makes the new one, makes its marker, removes the old marker, and only
 // then flushes the folder. A file system may keep any of those names and lose the others.
-type orderedFS struct {
-	vfs.FS
-	db *DB
-}
+type orderedFS struct{ vfs.FS }
 
 func (fs orderedFS) Unwrap() vfs.FS { return fs.FS }
 
@@ -36,25 +33,4 @@ func (fs orderedFS) beforeMarker(name string) error {
 		return nil
 	}
 	return wal.SyncDir(fs, fs.PathDir(name))
-}
-
-func (fs orderedFS) OpenDir(name string) (vfs.File, error) {
-	f, err := fs.FS.OpenDir(name)
-	if err != nil {
-		return nil, err
-	}
-	return folder{f, fs.db}, nil
-}
-
-// folder breaks the DB at a failed flush, for which pebble would panic.
-type folder struct {
-	vfs.File
-	db *DB
-}
-
-func (f folder) Sync() error {
-	if err := f.File.Sync(); err != nil {
-		f.db.abandon(err)
-	}
-	return nil
 }

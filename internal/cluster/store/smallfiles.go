@@ -93,17 +93,24 @@ func (d *Directory) Save(name string, value any) error {
 }
 
 func (d *Directory) writeSmall(name string, value []byte) error {
-	path := d.files.PathJoin(d.path, name)
-	f, err := d.files.Create(path+".new", vfs.WriteCategoryUnspecified)
-	if err != nil {
-		return err
-	}
-	_, err = f.Write(slices.Concat(value, []byte{'\n'}, checksumLine(value)))
-	if err := errors.Join(err, f.Sync(), f.Close()); err != nil {
+	if err := replaceFile(d.files, d.files.PathJoin(d.path, name), slices.Concat(value, []byte{'\n'}, checksumLine(value))); err != nil {
 		return err
 	}
 	d.small.remember(name, value)
-	return errors.Join(d.files.Rename(path+".new", path), wal.SyncDir(d.files, d.path))
+	return nil
+}
+
+// replaceFile is durable, and whole or not at all.
+func replaceFile(files vfs.FS, path string, content []byte) error {
+	f, err := files.Create(path+".new", vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	_, err = f.Write(content)
+	if err := errors.Join(err, f.Sync(), f.Close()); err != nil {
+		return err
+	}
+	return errors.Join(files.Rename(path+".new", path), wal.SyncDir(files, files.PathDir(path)))
 }
 
 // Mend rewrites from memory each small file that has no checksum, or has been damaged since this process used it. It returns

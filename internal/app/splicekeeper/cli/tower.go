@@ -40,7 +40,23 @@ func towerCommand() *cobra.Command {
 	terms := new(token.Terms)
 	issue := s.tokenCommand(terms, "channels", 16)
 	issue.Flags().Int64Var((*int64)(&terms.Budget), "budget-sat", 0, "the most that you will give its wallet in all, to pay for its closes")
-	return s.command("Punish and claim for wallets that are away", run, issue)
+	accept := &cobra.Command{
+		Use: "accept-loss", Short: "Let a tower whose store has lost writes start again with what is left", Args: cobra.NoArgs, RunE: s.inHome(acceptLoss),
+	}
+	return s.command("Punish and claim for wallets that are away", run, issue, accept)
+}
+
+func acceptLoss(c *cobra.Command, _ []string, h *home) error {
+	lost, err := towerservice.AcceptLoss(vfs.Default, filepath.Join(h.dir, embeddedDir))
+	if err != nil {
+		return err
+	}
+	outcome := "The store has lost nothing."
+	if lost {
+		outcome = "The tower can start. It may not guard a wallet until that has next run, so wake them all."
+	}
+	_, err = fmt.Fprintln(c.OutOrStdout(), outcome)
+	return err
 }
 
 // settings are those of a hub, since a tower too must trust its own clock over its server's.

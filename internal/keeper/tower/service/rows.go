@@ -6,6 +6,8 @@ import (
 	"fmt"
 
 	"github.com/cockroachdb/pebble/v2"
+
+	"harborlane.example/spliced/internal/cluster/store"
 )
 
 // rows are the tower.Rows of one call: a batch, through which reads see its own writes.
@@ -60,14 +62,13 @@ func (r *rows) Put(key, value []byte) { must(r.batch.Set(key, value, nil)) }
 func (r *rows) Delete(key []byte)     { must(r.batch.Delete(key, nil)) }
 
 // commit applies the batch, and does not wait for the disk.
-func (r *rows) commit() (wrote bool) {
+func (r *rows) commit(disk *store.Standalone) {
 	if r.iterator != nil {
 		must(r.iterator.Close())
 	}
-	if wrote = !r.batch.Empty(); wrote {
-		must(r.batch.Commit(pebble.NoSync))
+	if !r.batch.Empty() {
+		must(disk.Commit(r.batch))
 	}
 	must(r.batch.Close())
 	*r = rows{}
-	return wrote
 }

@@ -45,9 +45,8 @@ type Config struct {
 
 // Service is a link.Service.
 type Service struct {
-	cfg Config
-	dir *store.Directory
-	db  *pebble.DB
+	cfg  Config
+	disk *store.Standalone
 
 	// mu guards the rest.
 	mu     sync.Mutex
@@ -58,19 +57,13 @@ type Service struct {
 
 // Open makes the directory if need be. A new tower reads the blocks after the present tip.
 func Open(cfg Config) (*Service, error) {
-	dir, err := store.Claim(cfg.FS, cfg.Dir, store.Label{Machines: 1})
-	if err != nil {
+	disk, err := store.OpenStandalone(cfg.FS, cfg.Dir, &pebble.Options{CacheSize: cacheSize}, store.Whole)
+	if errors.Is(err, store.ErrLostWrites) {
+		return nil, fmt.Errorf("%w; put its files back, or run `splicekeeper tower accept-loss` to go on with what is left", err)
+	} else if err != nil {
 		return nil, err
 	}
-	options := &pebble.Options{
-		FS: cfg.FS, WALDir: dir.Log, FormatMajorVersion: pebble.FormatTableFormatV6, CacheSize: cacheSize, Logger: quietLogger{pebble.DefaultLogger},
-	}
-	options.Unsafe.AllowMissingWALDirs = true // The log moves with the directory, and pebble would insist on its former path.
-	db, err := pebble.Open(dir.State, options)
-	if err != nil {
-		return nil, errors.Join(fmt.Errorf("opening %s: %w", cfg.Dir, err), dir.Close())
-	}
-	s := &Service{cfg: cfg, dir: dir, db: db}
+	s := &Service{cfg: cfg, disk: disk}
 	raise := func(event any) { s.events = append(s.events, event) }
 	s.step(func() {
 		s.tower = tower.Open(tower.Config{Rows: &s.rows, Tokens: cfg.Tokens, Now: time.Now, Raise: raise}, cfg.Chain.Tip())
@@ -78,17 +71,25 @@ func Open(cfg Config) (*Service, error) {
 	return s, nil
 }
 
+// AcceptLoss lets a tower whose store has lost writes start again with the rest. It reports whether any were lost.
+func AcceptLoss(files vfs.FS, dir string) (lost bool, _ error) {
+	disk, err := store.OpenStandalone(files, dir, new(pebble.Options), store.Holed)
+	if err != nil {
+		return false, err
+	}
+	return disk.Loss != store.Whole, errors.Join(disk.AcceptLoss(), disk.Close())
+}
+
 // step runs work on the Tower, and returns when its writes are durable. Steps take turns, but share their flushes.
 func (s *Service) step(work func()) {
 	s.mu.Lock()
-	s.rows.batch = s.db.NewIndexedBatch()
+	s.rows.batch = s.disk.DB.NewIndexedBatch()
 	work()
-	wrote, events := s.rows.commit(), s.events
+	s.rows.commit(s.disk)
+	events := s.events
 	s.events = nil
 	s.mu.Unlock()
-	if wrote {
-		must(s.db.LogData(nil, pebble.Sync))
-	}
+	must(s.disk.Sync()) // It may have read another's writes.
 	for _, event := range events {
 		s.cfg.Raise(event)
 	}
@@ -178,9 +179,4 @@ func (s *Service) broadcast(ctx context.Context, txs []*wire.MsgTx) (refusals []
 }
 
 // Close follows the end of Follow and of every call.
-func (s *Service) Close() error { return errors.Join(s.db.Close(), s.dir.Close()) }
-
-// quietLogger leaves out pebble's reports of its routine work.
-type quietLogger struct{ pebble.Logger }
-
-func (quietLogger) Infof(string, ...any) {}
+func (s *Service) Close() error { return s.disk.Close() }

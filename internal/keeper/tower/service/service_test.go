@@ -77,6 +77,25 @@ func TestAPowerCutAmidCallsLosesNoSecretThatWasAcknowledged(t *testing.T) {
 	s.step(func() { require.Len(t, s.tower.Act(ln.MinFeeRate), len(cheats)) })
 }
 
+func TestATowerThatHasLostItsLogStartsOnlyOnceThatIsAccepted(t *testing.T) {
+	files := vfs.NewCrashableMem()
+	s, enrolment := open(t, files, "tower")
+	c := towertest.New(0)
+	_, err := s.Call(t.Context(), c.Caller, c.Update(enrolment, 1))
+	require.NoError(t, err)
+	cfg := s.cfg
+	cfg.FS = files.CrashClone(vfs.CrashCloneCfg{})
+	require.NoError(t, cfg.FS.RemoveAll("tower/log"))
+	_, err = Open(cfg)
+	require.ErrorContains(t, err, "accept-loss")
+	for _, want := range []bool{true, false} {
+		lost, err := AcceptLoss(cfg.FS, cfg.Dir)
+		require.NoError(t, err)
+		require.Equal(t, want, lost)
+	}
+	open(t, cfg.FS, cfg.Dir)
+}
+
 // outbox is a chain client with room for few transactions.
 type outbox struct {
 	chain.Source
@@ -127,8 +146,8 @@ func BenchmarkAFullBlock(b *testing.B) {
 			}
 		})
 	}
-	require.NoError(b, s.db.Flush())
-	b.Logf("%d bytes on disk for each channel", s.db.Metrics().Total().TablesSize/channels)
+	require.NoError(b, s.disk.DB.Flush())
+	b.Logf("%d bytes on disk for each channel", s.disk.DB.Metrics().Total().TablesSize/channels)
 	random, output := rand.New(rand.NewPCG(1, 2)), wire.NewTxOut(50_000, bolt3.ScriptOutput(nil))
 	// The smallest commitment has one output, and about 150 virtual bytes.
 	const inBlock = 6600

@@ -26,28 +26,24 @@ type run struct{ Imprint, Checks uint64 }
 // Store is a vault.Store.
 type Store struct {
 	*vault.Local
-	dir *store.Directory
 	run run
-	// open is held for reading while db is used, since pebble panics after Close.
+	// open is held for reading while disk is used, since pebble panics after Close.
 	open sync.RWMutex
-	db   *pebble.DB
+	disk *store.Standalone
 }
 
-// Open makes the directory if need be. It declares a rollback if that is a copy, or is behind what Witnessed last returned.
+// Open makes the directory if need be. It declares a rollback if that is a copy, or is behind its receipts or what Witnessed last returned.
 func Open(files vfs.FS, path string, witnessed uint64, log *slog.Logger) (*Store, error) {
-	dir, err := store.Claim(files, path, store.Label{Machines: 1})
-	if err != nil {
+	options := new(pebble.Options)
+	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone }) // The entries are encrypted.
+	// A rollback does not cover a hole: a wallet's next write would vouch for entries that are gone.
+	disk, err := store.OpenStandalone(files, path, options, store.Behind)
+	if errors.Is(err, store.ErrLostWrites) {
+		return nil, fmt.Errorf("%w; restore that folder from a backup, or move it away", err)
+	} else if err != nil {
 		return nil, err
 	}
-	options := &pebble.Options{FS: files, WALDir: dir.Log, FormatMajorVersion: pebble.FormatTableFormatV6, Logger: quietLogger{pebble.DefaultLogger}}
-	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone }) // The entries are encrypted.
-	// The log moves with the directory, and pebble would insist on its former path.
-	options.Unsafe.AllowMissingWALDirs = true
-	db, err := pebble.Open(dir.State, options)
-	if err != nil {
-		return nil, errors.Join(fmt.Errorf("opening %s: %w", path, err), dir.Close())
-	}
-	s := &Store{dir: dir, db: db}
+	s := &Store{disk: disk}
 	s.Local = vault.NewLocal(s)
 	if err := s.judge(witnessed, log); err != nil {
 		return nil, errors.Join(err, s.Close())
@@ -63,13 +59,13 @@ func (s *Store) judge(witnessed uint64, log *slog.Logger) error {
 	if err != nil {
 		return err
 	}
-	if last != nil && s.run.Imprint != s.dir.Imprint() || s.run.Checks < witnessed {
+	if last != nil && s.run.Imprint != s.disk.Imprint() || s.run.Checks < witnessed || s.disk.Loss != store.Whole {
 		log.Warn("the store is a copy or has gone back, so a rollback is declared")
 		if err := s.DeclareRollback(context.Background()); err != nil {
 			return err
 		}
 	}
-	s.run = run{s.dir.Imprint(), max(s.run.Checks, witnessed)}
+	s.run = run{s.disk.Imprint(), max(s.run.Checks, witnessed)}
 	return s.Check(context.Background())
 }
 
@@ -93,10 +89,10 @@ func (s *Store) Witnessed() uint64 { return s.run.Checks }
 func (s *Store) Get(key string) ([]byte, error) {
 	s.open.RLock()
 	defer s.open.RUnlock()
-	if s.db == nil {
+	if s.disk == nil {
 		return nil, pebble.ErrClosed
 	}
-	value, held, err := s.db.Get([]byte(key))
+	value, held, err := s.disk.DB.Get([]byte(key))
 	if errors.Is(err, pebble.ErrNotFound) {
 		return nil, nil
 	} else if err != nil {
@@ -110,10 +106,10 @@ func (s *Store) Get(key string) ([]byte, error) {
 func (s *Store) Apply(rows map[string][]byte) (err error) {
 	s.open.RLock()
 	defer s.open.RUnlock()
-	if s.db == nil {
+	if s.disk == nil {
 		return pebble.ErrClosed
 	}
-	batch := s.db.NewBatch()
+	batch := s.disk.DB.NewBatch()
 	defer batch.Close()
 	for key, value := range rows {
 		if value == nil {
@@ -125,19 +121,17 @@ func (s *Store) Apply(rows map[string][]byte) (err error) {
 			return err
 		}
 	}
-	return batch.Commit(pebble.Sync)
+	if err := s.disk.Commit(batch); err != nil {
+		return err
+	}
+	return s.disk.Sync()
 }
 
 // Close releases the directory.
 func (s *Store) Close() error {
 	s.open.Lock()
 	defer s.open.Unlock()
-	db := s.db
-	s.db = nil
-	return errors.Join(db.Close(), s.dir.Close())
+	disk := s.disk
+	s.disk = nil
+	return disk.Close()
 }
-
-// quietLogger leaves out pebble's reports of its routine work.
-type quietLogger struct{ pebble.Logger }
-
-func (quietLogger) Infof(string, ...any) {}

@@ -73,3 +73,22 @@ func TestAStoreThatIsBehindItsWitnessDeclaresARollback(t *testing.T) {
 		require.NoError(t, restored.Close())
 	}
 }
+
+func TestAStoreThatHasLostItsLogDeclaresARollbackWithNoOtherWitness(t *testing.T) {
+	disk := vfs.NewMem()
+	s := open(t, disk, "/store")
+	w := vaulttest.Enrolled(t, vaulttest.Serve(s))
+	restart := func(meanwhile func() error) {
+		require.NoError(t, s.Close())
+		require.NoError(t, meanwhile())
+		s = open(t, disk, "/store")
+		w.Service.Store = s
+	}
+	old := w.Append(1)
+	restart(func() error { return nil })
+	w.Append(1)
+	restart(func() error { return disk.RemoveAll("/store/log") })
+	require.Equal(t, old.Position(), w.Head().Position)
+	require.True(t, w.Head().RolledBack)
+	require.NoError(t, s.Close())
+}
