@@ -21,7 +21,7 @@ func checkAdminOnly(scope config.Scope, request proto.Message) error {
 }
 
 func adminOnlyField(request proto.Message) (field, act string) {
-	if r, ok := request.(keyedRequest); ok && r.GetKeyOwner() != "" {
+	if r, ok := request.(ownedRequest); ok && r.GetKeyOwner() != "" && makesKeys(request.ProtoReflect().Descriptor()) {
 		return "key_owner", "use another token's keys"
 	}
 	switch r := request.(type) {

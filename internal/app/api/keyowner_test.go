@@ -2,7 +2,6 @@ package api
 
 import (
 	"net/http"
-	"slices"
 	"strings"
 	"testing"
 
@@ -19,7 +18,7 @@ func TestEveryKeyedMethodIsListed(t *testing.T) {
 	for i := range Methods().Len() {
 		method := Methods().Get(i)
 		has := func(name protoreflect.Name) bool { return method.Input().Fields().ByName(name) != nil }
-		require.Equal(t, has("attempt_token"), slices.Contains(keyedMethods, string(method.Name())), method.Name())
+		require.Equal(t, has("attempt_token") || method.Name() == "CreateOffer", makesKeys(method.Input()), method.Name())
 		if classOf(string(method.Name())) != administers {
 			require.Equal(t, has("idempotency_key") || has("splice_key"), has("key_owner"), method.Name())
 		}
@@ -102,4 +101,87 @@ func TestARotatedTokenKeepsItsKeysAndEndsItsFormerSecret(t *testing.T) {
 		require.NotEqual(t, http.StatusOK, status)
 		require.Contains(t, answer["message"], field)
 	}
+}
+
+func TestOneKeyAndRequestSpendUnderOneTokenOnly(t *testing.T) {
+	url, _ := serve(t)
+	ctx, admin := t.Context(), NewClient(url, token, nil)
+	clients := map[string]Client{"admin": admin}
+	for _, name := range []string{"a", "b"} {
+		clients[name] = NewClient(url, unlimitedToken(t, admin, name, "Keysend", "Withdraw", "OpenChannels"), nil)
+	}
+	address, err := admin.NewAddress(ctx, &pb.NewAddressRequest{})
+	require.NoError(t, err)
+	for method, call := range map[string]func(c Client, key string, amount int64) (any, error){
+		"Keysend": func(c Client, key string, amount int64) (any, error) {
+			return c.Keysend(ctx, &pb.KeysendRequest{IdempotencyKey: key, NodeId: stranger, AmountMsat: amount})
+		},
+		"Withdraw": func(c Client, key string, amount int64) (any, error) {
+			return c.Withdraw(ctx, &pb.WithdrawRequest{IdempotencyKey: key, Address: address.Address, AmountSat: amount})
+		},
+		"OpenChannels": func(c Client, key string, amount int64) (any, error) {
+			return c.OpenChannels(ctx, &pb.OpenChannelsRequest{IdempotencyKey: key, Channels: []*pb.NewChannel{{NodeId: stranger, CapacitySat: amount}}})
+		},
+	} {
+		for _, order := range [][2]string{{"a", "b"}, {"a", "admin"}, {"admin", "a"}} {
+			first, second, key := clients[order[0]], clients[order[1]], method+order[0]+order[1]
+			code := func(c Client, amount int64) string {
+				_, err := call(c, key, amount)
+				return Detail(err).GetCode()
+			}
+			outcome := code(first, 500_000)
+			require.NotContains(t, []string{"conflict", "invalid", "forbidden"}, outcome, key)
+			_, err := call(second, key, 500_000)
+			require.Equal(t, "conflict", Detail(err).GetCode(), key)
+			require.ErrorContains(t, err, "token "+order[0])
+			require.Equal(t, outcome, code(first, 500_000), "%s: the first token's repeat", key)
+			require.Equal(t, outcome, code(second, 600_000), "%s: another request", key)
+		}
+	}
+}
+
+func TestATokenThatMayMakeNoMoreKeysStillFindsItsOwn(t *testing.T) {
+	url, _ := serve(t)
+	ctx, admin := t.Context(), NewClient(url, token, nil)
+	create := func(c Client, key string) string {
+		made, err := c.CreateInvoice(ctx, &pb.CreateInvoiceRequest{IdempotencyKey: key})
+		require.NoError(t, err)
+		return made.Invoice.PaymentHash
+	}
+	shop := NewClient(url, unlimitedToken(t, admin, "shop", "invoice"), nil)
+	create(admin, "both")
+	hashes := map[string]string{"both": create(shop, "both"), "the admin's": create(admin, "the admin's")}
+	_, err := shop.GetInvoice(ctx, &pb.GetInvoiceRequest{IdempotencyKey: "the admin's"})
+	require.Equal(t, "not_found", Detail(err).GetCode())
+
+	rotated, err := admin.RotateToken(ctx, &pb.RotateTokenRequest{Name: "shop", Methods: []string{"GetInvoice"}})
+	require.NoError(t, err)
+	for key, hash := range hashes {
+		found, err := NewClient(url, rotated.Secret, nil).GetInvoice(ctx, &pb.GetInvoiceRequest{IdempotencyKey: key})
+		require.NoError(t, err)
+		require.Equal(t, hash, found.Invoice.PaymentHash, key)
+	}
+}
+
+func TestATokenThatOnlyMakesOffersHasKeysOfItsOwn(t *testing.T) {
+	_, n := startHub(t)
+	request := &pb.CreateOfferRequest{IdempotencyKey: "k"}
+	require.NoError(t, ownKey(t.Context(), n, "shop", &op.Token{Methods: []string{"CreateOffer"}}, request))
+	require.Equal(t, op.OwnedKey("shop", "k"), request.IdempotencyKey)
+	require.ErrorContains(t, checkAdminOnly("shop", &pb.CreateOfferRequest{IdempotencyKey: "k", KeyOwner: "admin"}), "may not use another token's keys")
+}
+
+func TestTheLongestKeyAndOwnerFitAPageToken(t *testing.T) {
+	url, _ := serve(t)
+	ctx, admin := t.Context(), NewClient(url, token, nil)
+	payer := NewClient(url, unlimitedToken(t, admin, strings.Repeat("n", maxTokenName), "Keysend"), nil)
+	for _, letter := range []string{"a", "b"} {
+		_, err := payer.Keysend(ctx, &pb.KeysendRequest{IdempotencyKey: strings.Repeat(letter, node.MaxKeyBytes), NodeId: stranger, AmountMsat: 1000})
+		require.Equal(t, "no_route", Detail(err).GetCode())
+	}
+	first, err := admin.ListPayments(ctx, &pb.ListPaymentsRequest{PageSize: 1})
+	require.NoError(t, err)
+	second, err := admin.ListPayments(ctx, &pb.ListPaymentsRequest{PageToken: first.NextPageToken})
+	require.NoError(t, err)
+	require.Len(t, second.Payments, 1)
 }

@@ -13,12 +13,15 @@ import (
 // MaxTextBytes is the longest text in a field of a request, but for those in textLimits.
 const MaxTextBytes = 4096
 
+// maxRowKey bounds the key of a listed row: an idempotency key with its owner, after a date and a hash or a channel.
+const maxRowKey = 64 + maxTokenName + node.MaxKeyBytes
+
 // textLimits has the fields that may be longer, and those that are copied to every shard.
 var textLimits = map[protoreflect.Name]int{
 	"invoice":     2 * invoice.MaxLength, // with a scheme, or broken into lines
 	"destination": 2 * invoice.MaxLength,
 	"cursor":      64 << 10, // a number for each shard
-	"page_token":  256,
+	"page_token":  tokenText.EncodedLen(maxRowKey),
 	"external_id": node.MaxKeyBytes,
 }
 

@@ -138,7 +138,7 @@ func (g *guard) call(ctx context.Context, request connect.AnyRequest, next conne
 	record := audited(v, g.node, method, request.Any().(proto.Message))
 	err = checkAdminOnly(v.grant.scope, request.Any().(proto.Message))
 	if err == nil {
-		ctx, err = ownKey(ctx, g.node, keyOwner(v.grant.scope, named), request.Any().(proto.Message))
+		err = ownKey(ctx, g.node, v.grant.scope, named, request.Any().(proto.Message))
 	}
 	if err == nil {
 		response, err = inHistory(ctx, g.node, request.Any(), func(ctx context.Context) (connect.AnyResponse, error) {

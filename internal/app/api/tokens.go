@@ -2,6 +2,7 @@ package api
 
 import (
 	"context"
+	"fmt"
 	"regexp"
 	"slices"
 	"strings"
@@ -16,7 +17,9 @@ import (
 	pb "harborlane.example/spliced/proto/spliced/v1"
 )
 
-var tokenName = regexp.MustCompile(`^[a-z0-9][a-z0-9_-]{0,63}$`)
+var tokenName = regexp.MustCompile(fmt.Sprintf(`^[a-z0-9][a-z0-9_-]{0,%d}$`, maxTokenName-1))
+
+const maxTokenName = 64
 
 func (s *service) CreateToken(ctx context.Context, r *pb.CreateTokenRequest) (*pb.CreateTokenResponse, error) {
 	// During a rotation the caller's own token signs, so that the old one can make nothing which outlives it.

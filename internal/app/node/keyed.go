@@ -23,12 +23,15 @@ func NewKey() string { return rand.Text() }
 // bind makes request, whose Key field is *key, safe to repeat. A caller's key is tied to the
 // request, so that reusing it for another is refused. A missing key is made up, since the Host
 // repeats a request when a leader changes; nobody else knows that one, so it needs no record.
-func (n *Node) bind(ctx context.Context, key *string, request any) error {
+func (n *Node) bind(ctx context.Context, key *string, request op.Request) error {
 	if *key == "" {
 		*key = NewKey()
 		return nil
 	}
 	if err := checkKey(*key); err != nil {
+		return err
+	}
+	if err := n.claimRequest(ctx, key, SpendingKeys, request); err != nil {
 		return err
 	}
 	_, err := n.storeBinding(ctx, binding(*key, request))
@@ -43,6 +46,9 @@ func twinOf(key string) string { return fmt.Sprintf("%s%x", op.TwinMark, sha512.
 func (n *Node) bindOpen(ctx context.Context, r *op.Open, scoped bool) error {
 	if r.Key == "" || checkKey(r.Key) != nil {
 		return n.bind(ctx, &r.Key, r)
+	}
+	if err := n.claimRequest(ctx, &r.Key, OpeningKeys, r); err != nil {
+		return err
 	}
 	b := binding(r.Key, r)
 	b.Twin = twinOf(r.Key)

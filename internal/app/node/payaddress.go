@@ -109,6 +109,9 @@ func (n *Node) fetchOnce(ctx context.Context, arrived time.Time, key string, cho
 	kept := sha256.Sum256(b.Digest[:])
 	var obstacle error
 	if len(b.Salt) == 0 {
+		if err := n.claim(ctx, key, SpendingKeys, func(string) [32]byte { return digest }); err != nil {
+			return "", err
+		}
 		b.Salt, obstacle = fetch()
 	}
 	b.Former = kept

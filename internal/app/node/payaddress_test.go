@@ -202,3 +202,20 @@ func TestThePaymentOfAnInvoiceIsFoundByItsKey(t *testing.T) {
 		require.NoError(s.t, paid(m.GetPaymentByKey(ctx, &op.FindKey{Key: "payout-17"})))
 	})
 }
+
+func TestAnAddressIsNotPaidAgainUnderAnotherToken(t *testing.T) {
+	for _, keys := range [][2]string{{"k", op.OwnedKey("a", "k")}, {op.OwnedKey("a", "k"), "k"}, {op.OwnedKey("a", "k"), op.OwnedKey("b", "k")}} {
+		onStage(t, func(s *stage) {
+			m := s.machine()
+			m.lnurl = &addressServer{stage: s}
+			pay := func(key string) error {
+				r := toShop()
+				r.Key = key
+				return paid(paymentOf(m.PayAddress(s.t.Context(), r)))
+			}
+			require.NoError(s.t, pay(keys[0]))
+			require.True(s.t, hasCode(pay(keys[1]), op.Conflict))
+			require.NoError(s.t, pay(keys[0]))
+		})
+	}
+}

@@ -91,8 +91,13 @@ func (n *Node) Keysend(ctx context.Context, r *Keysend) (*op.Payment, error) {
 	if err := n.checkPay(pay); err != nil {
 		return nil, err
 	}
-	pay.Hash = n.keysendPreimage(pay.Key, nil).Hash() // the digest cannot depend on the salt
-	b := payBinding(pay)
+	bindingOf := func(key string) *op.BindKey { // The digest cannot depend on the salt.
+		return binding(key, &op.Pay{Payee: r.Payee, Hash: n.keysendPreimage(key, nil).Hash(), Amount: r.Amount})
+	}
+	if err := n.claim(ctx, pay.Key, SpendingKeys, func(key string) [32]byte { return bindingOf(key).Digest }); err != nil {
+		return nil, err
+	}
+	b := bindingOf(pay.Key)
 	b.Salt = make([]byte, saltSize)
 	rand.Read(b.Salt)
 	if r.Key != "" {

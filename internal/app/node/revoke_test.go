@@ -24,6 +24,6 @@ func TestARevocationStopsASpliceThatIsStillOnItsWay(t *testing.T) {
 		made, err := admin.ListSplices(ctx, &op.ListSplices{Channel: request.Channel})
 		require.NoError(t, err)
 		require.Empty(t, made)
-		require.NoError(t, errOf(admin.RequestSplice(ctx, &op.RequestSplice{Key: "k", Channel: request.Channel, Amount: request.Amount})))
+		require.NoError(t, errOf(admin.RequestSplice(ctx, &op.RequestSplice{Key: "k", Channel: request.Channel, Amount: request.Amount - 1})))
 	})
 }

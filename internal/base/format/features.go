@@ -18,6 +18,10 @@ func Has(f Feature) bool { return Active() >= Number(f) }
 // Debts, fundings and settlements.
 
 // Keys and restores.
+const (
+	// KeyClaims is op.ClaimKey and its table.
+	KeyClaims Feature = 10
+)
 
 // Links and leads.
 

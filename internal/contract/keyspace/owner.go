@@ -46,6 +46,10 @@ func aliasOrNodeAt(offset int) ownerRule {
 
 func hashOfRest(key []byte, prefix int) Owner { return Owner{Hashed: key[prefix:]} }
 
+func hashAfter(offset int) ownerRule {
+	return func(key []byte, prefix int) Owner { return hashOfRest(key, prefix+offset) }
+}
+
 func hashOfKey(key []byte, _ int) Owner { return Owner{Hashed: key} }
 
 // Owner returns false for a key that no slot owns. A key that is only the prefix of an owned table is shared.

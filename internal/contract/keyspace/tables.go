@@ -1,5 +1,7 @@
 package keyspace
 
+import "crypto/sha256"
+
 // The prefixes of all keys, each with what follows it. Numbers in keys are big-endian. A prefix that a release
 // has used keeps its meaning for good, unless a step in package migrate moves its rows.
 
@@ -69,12 +71,13 @@ var (
 
 // Idempotency.
 var (
-	Bindings        = owned("hb", hashOfRest) // idempotency key, as op.OwnedKey names it
-	SharedBindings  = owned("k", hashOfRest)  // an idempotency key from before format 9, which all tokens share
-	TwinBindings    = shared("k\x01")         // SHA-512 of an idempotency key, in hex
-	KeysendTags     = owned("hy", hashOfRest) // ln.KeysendTag
-	Refusals        = shared("Rf")            // 'b', 'i' or 'k', idempotency key
-	PaymentRefusals = owned("Rfp", hashAt(0)) // hash
+	Bindings        = owned("hb", hashOfRest)             // idempotency key, as op.OwnedKey names it
+	SharedBindings  = owned("k", hashOfRest)              // an idempotency key from before format 9, which all tokens share
+	TwinBindings    = shared("k\x01")                     // SHA-512 of an idempotency key, in hex
+	KeyClaims       = owned("ha", hashAfter(sha256.Size)) // the digest of a request, idempotency key
+	KeysendTags     = owned("hy", hashOfRest)             // ln.KeysendTag
+	Refusals        = shared("Rf")                        // 'b', 'i' or 'k', idempotency key
+	PaymentRefusals = owned("Rfp", hashAt(0))             // hash
 )
 
 // The chain, and recovery from lost state.

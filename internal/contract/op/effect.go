@@ -53,6 +53,7 @@ func (*GetWebhooks) Effect() Effect     { return Reads }
 func (*ListAuditLog) Effect() Effect    { return Reads }
 func (*ListChannels) Effect() Effect    { return Reads }
 func (*ListOffers) Effect() Effect      { return Reads }
+func (*ListOutflows) Effect() Effect    { return Reads }
 func (*ListPeers) Effect() Effect       { return Reads }
 func (*ListRows) Effect() Effect        { return Reads }
 func (*ListSettlements) Effect() Effect { return Reads }
@@ -72,7 +73,6 @@ func (*GetRelay) Effect() Effect        { return Looks }
 func (*GetStake) Effect() Effect        { return Looks }
 func (*GetTransit) Effect() Effect      { return Looks }
 func (*ListHTLCs) Effect() Effect       { return Looks }
-func (*ListOutflows) Effect() Effect    { return Looks }
 func (*Mark) Effect() Effect            { return Looks }
 func (*PriceSplice) Effect() Effect     { return Looks }
 func (*QuotePay) Effect() Effect        { return Looks }

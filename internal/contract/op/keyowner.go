@@ -35,4 +35,16 @@ type KeyUse struct {
 	Owned  bool `cbor:"2,keyasint,omitzero"`
 }
 
-func init() { codec.Register(codec.Messages{2400: &GetKeyUse{}, 2401: &KeyUse{}}) }
+// ClaimKey comes before a token other than the admin's binds a key to a request that spends. The shard of the admin's key
+// of that name answers Bound, or Conflict if another token has used the key for the same request.
+type ClaimKey struct {
+	Key   string `cbor:"1,keyasint"`
+	Owner string `cbor:"2,keyasint"`
+	// Digest is the one that the admin's binding of the request would have.
+	Digest [32]byte `cbor:"3,keyasint"`
+}
+
+// Effect implements Request.
+func (*ClaimKey) Effect() Effect { return Changes }
+
+func init() { codec.Register(codec.Messages{2400: &GetKeyUse{}, 2401: &KeyUse{}, 2420: &ClaimKey{}}) }

@@ -50,6 +50,8 @@ func SlotOf(request any, d *slot.Directory) (slot.Slot, bool) {
 			return ofKey([]byte(r.Twin))
 		}
 		return ofKey([]byte(r.Key))
+	case *ClaimKey:
+		return ofKey([]byte(r.Key))
 	case *GetKeyUse:
 		return ofKey([]byte(r.Key))
 	case *FindKey:

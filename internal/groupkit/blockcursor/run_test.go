@@ -77,7 +77,7 @@ func TestEveryListIsAnsweredBeforeAServerIsHeard(t *testing.T) {
 	source.lookout.Expected(env.now)
 	r := blockcursor.Open(env, source, 0)
 	r.Glances = true
-	for _, request := range []op.Request{&op.ListOffers{}, &op.ListTokens{}, &op.GetReceiving{}, &op.FindKey{}, &op.GetKeyUse{}} {
+	for _, request := range []op.Request{&op.ListOffers{}, &op.ListTokens{}, &op.ListOutflows{}, &op.GetReceiving{}, &op.FindKey{}, &op.GetKeyUse{}} {
 		answered := false
 		r.Deliver([]any{&group.Call{Request: request}}, func(any) { answered = true })
 		require.True(t, answered, "%T", request)

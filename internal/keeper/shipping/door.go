@@ -105,10 +105,9 @@ func (g *gate) listed(answer any) {
 func (g *gate) admitCall(c waitingCall) (_ *group.Call, until time.Time) {
 	s := g.shipper
 	keyed, isKeyed := c.Request.(*op.Keyed)
-	_, binds := c.Request.(*op.BindKey)
 	var refusal *op.Error
 	switch {
-	case reads(c.Request) || binds:
+	case reads(c.Request) || binds(c.Request):
 	case s.state == Superseded: // No retry can help here.
 		refusal = op.Errorf(op.Conflict, "%s", s.describeTrouble())
 	case s.state >= Detached:
@@ -148,6 +147,15 @@ func (g *gate) admitCall(c waitingCall) (_ *group.Call, until time.Time) {
 		e.call, e.answer = c.Call, answer
 		g.emitted = append(g.emitted, e)
 	}}, until
+}
+
+// binds reports whether a request only readies a key. The keyed call that follows it has the last word.
+func binds(request any) bool {
+	switch request.(type) {
+	case *op.BindKey, *op.ClaimKey:
+		return true
+	}
+	return false
 }
 
 // endCalls is for a superseded device. A payment that is under way will end on the other.

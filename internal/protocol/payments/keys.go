@@ -42,6 +42,9 @@ func (snd *Sender) bindKey(b *op.BindKey) any {
 func (snd *Sender) bind(b *op.BindKey) *op.Error {
 	stored := snd.env.Get(snd.bindingKey(b.Key))
 	if vacantFor(b, stored) {
+		if owner := snd.env.Get(claimRow(b.Digest, b.Key)); owner != nil {
+			return errClaimed(string(owner))
+		}
 		snd.env.Put(snd.bindingKey(b.Key), slices.Concat(b.Digest[:], b.Salt))
 	} else if digest := [sha256.Size]byte(stored); digest == doubtedKey {
 		return errDoubtedKey
@@ -49,6 +52,30 @@ func (snd *Sender) bind(b *op.BindKey) *op.Error {
 		return keyReused()
 	}
 	return nil
+}
+
+func claimRow(digest [32]byte, key string) []byte {
+	return slices.Concat([]byte(keyspace.KeyClaims), digest[:], []byte(key))
+}
+
+// claimKey gives a key and a request to one token. The admin's binding is its claim.
+func (snd *Sender) claimKey(c *op.ClaimKey) any {
+	row := claimRow(c.Digest, c.Key)
+	switch owner := snd.env.Get(row); {
+	case owner != nil && string(owner) != c.Owner:
+		return errClaimed(string(owner))
+	case owner != nil:
+	case bytes.HasPrefix(snd.env.Get(snd.bindingKey(c.Key)), c.Digest[:]):
+		return errClaimed("admin")
+	default:
+		snd.env.Put(row, []byte(c.Owner))
+	}
+	return &op.Bound{}
+}
+
+func errClaimed(owner string) *op.Error {
+	return &op.Error{Code: op.Conflict, Field: "idempotency_key", Message: "was used for this same request by the token " + owner +
+		", which may have paid it; ask for its outcome with that key_owner, and give only a new payment a new key"}
 }
 
 // doubtedKey is the digest of no request.

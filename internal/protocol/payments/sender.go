@@ -67,6 +67,8 @@ func (snd *Sender) Call(c *group.Call) bool {
 		c.Reply(snd.getPayment(request.Hash))
 	case *op.BindKey:
 		c.Reply(snd.bindKey(request))
+	case *op.ClaimKey:
+		c.Reply(snd.claimKey(request))
 	case *op.FindKey:
 		c.Reply(snd.bound(request.Key))
 	case *op.GetKeyUse:

@@ -15,6 +15,7 @@ func init() {
 	keyspace.Declare(keyspace.Bindings, keyspace.Bytes("the digest of a request, and any salt"))
 	keyspace.Declare(keyspace.SharedBindings, keyspace.Bytes("the digest of a request, and any salt"))
 	keyspace.Declare(keyspace.TwinBindings, keyspace.Bytes("the digest of a request"))
+	keyspace.Declare(keyspace.KeyClaims, keyspace.Bytes("the name of a token"))
 	keyspace.Declare(keyspace.PrunedPayments, keyspace.Bytes("a zero, for a payment that succeeded"))
 }
 
