@@ -18,6 +18,7 @@ It uses the node's `Claim` and `orderedFS`.
 That start has no receipts to go by. It requires a manifest that reads to its end, and some log. It cannot tell a flipped bit in the end of 0.6.0's last log from a torn write.
 
 **Wrong first.** The first batch of each run used to put that key, and delete all numbers by a range. The test that flips the manifest's bytes failed at once: the range, which was in the log, hid the number that the lost table should have deleted.
+Then the real tower still forgot a channel. The lost table had its very first batch, so no older number came back, and the test had no store of exactly two runs. The ingested table now has the number 0.
 
 **What each does about a loss.** A vault that is behind declares a rollback, as before. It refuses a hole, since a wallet's next write would vouch for entries that are gone. The tower refuses both, because wallets would go on calling themselves guarded.
 A tower that cannot start guards nobody, so `tower accept-loss` lets it go on. That is a command and not a flag of `run`, which would stay in a unit file.

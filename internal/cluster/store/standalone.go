@@ -103,11 +103,14 @@ func (s *Standalone) open(options *pebble.Options, accepted Loss) error {
 }
 
 // found puts foundedKey into a table, and not through the log. So a manifest that loses a table from before the numbers loses that key too.
+// The table also has the number 0, which comes back if the table with the first batch is lost.
 func (s *Standalone) found(options *pebble.Options) error {
 	path := s.dir.files.PathJoin(s.dir.path, "founded.tmp")
-	if err := writeTable(s.dir.files, path, options.MakeWriterOptions(0, s.DB.TableFormat()), map[string][]byte{batchPrefix: nil}); err != nil {
+	rows := map[string][]byte{string(foundedKey): nil, string(batchKey(0)): nil}
+	if err := writeTable(s.dir.files, path, options.MakeWriterOptions(0, s.DB.TableFormat()), rows); err != nil {
 		return err
 	}
+	s.numbers = append(s.numbers, 0)
 	return s.DB.Ingest(context.Background(), []string{path})
 }
 

@@ -138,7 +138,7 @@ func requireWholeOrRefused(t *testing.T, files vfs.FS, rows int, harm string) (r
 }
 
 func TestAStandaloneThatLacksAnyWriteIsRefused(t *testing.T) {
-	for _, c := range []struct{ oldRuns, runs int }{{0, 1}, {0, 3}, {2, 1}} {
+	for _, c := range []struct{ oldRuns, runs int }{{0, 1}, {0, 2}, {0, 3}, {2, 1}, {2, 2}} {
 		files, refusals := usedStandalone(t, c.oldRuns, c.runs), 0
 		require.False(t, requireWholeOrRefused(t, cloneWhole(files), 3*(c.oldRuns+c.runs), "none"))
 		eachHarm(t, files, func(harmed vfs.FS, harm string) {
