@@ -49,3 +49,20 @@ and is not erased when it moves away. A restart had also been the only way to si
 The first group is random, or a machine that restarts often would compare only its lowest ones. The first time stays 5 minutes after the start, since a machine is busiest just after that. One that keeps restarting sooner has an alert.
 
 With 48 shards on three machines, a group's turn comes every 80 minutes. A wrong row on a leader can be acted on before that, and whatever it wrote then is on every replica. The alert says so.
+
+## Holes that 0.6.0 has left
+
+[ballot-1](bugs/ballot-1-a-bad-block-leaves-rows-out-of-a-copy.md) made copies that lack a run of rows, and the damaged source often repaired itself from such a copy. The comparison then set aside the only sound replica.
+
+A hole lies before the penalty history, and the log only puts and deletes. So a holed replica has a subset of a sound one's rows, whoever has led since.
+
+| Option | |
+| --- | --- |
+| Prove the subset, and discard the holed replica | It would mend the hub unattended. But it needs an exchange of keys or a tree of hashes, for a fault that no new copy has |
+| Let the replica with the most rows win | One stray row from a fault of memory would set aside a sound majority |
+| **The same, but only over replicas that were copied** | Chosen. A replica's generation says whether it ever was, and one that never was vouches for all with its digest |
+
+So a digest also has the count of those rows. A holed replica is set aside and keeps its rows, with the usual alert, and its vote counts for the replica that has more. A stray row can still set aside two sound replicas if both are copies. Nothing is erased then either.
+A verdict is no longer final when a majority has spoken, since the last digest may be the one that shows the hole. For the same reason a copy that has been set aside is cleared only once all have spoken.
+
+A hole that all replicas share cannot be found this way. The export's reconciliation shows it if it took rows of the ledger.

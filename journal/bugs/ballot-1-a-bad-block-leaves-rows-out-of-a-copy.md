@@ -9,6 +9,9 @@
 **Fix.** `cursor.check` follows every move that finds no key, and the first error ends the cursor. So what a reader has been given is always a prefix of the rows.
 `Snapshot.Read`, `Pinned.Read` and `ReadHistory` return the error. `Pinned.Get` and `Scan` panic with it, as a row that cannot be decoded does. `BadReads` and the callers' checks after a read are deleted.
 
+A hub that already has such a copy [finds it at its next comparison](../scrubbing.md#holes-that-060-has-left) in format 10, and raises an alert. The holed replicas stop leading, however many they are.
+
 **Test.** `TestAReadThatFailsAnywhereEndsInAnErrorAndNeverInFewerRows` fails each read of each of the seven readers in turn, once and for good. `TestAStartThatCannotReadItsMarksFails` does the same to a start.
+`TestCopiesWithAHoleDoNotOutvoteTheReplicaThatHasTheRows` has two holed replicas of three.
 
 **Cost.** A cursor asks pebble for its error once, at its end. Look-ups on the payment path are unchanged.

@@ -10,6 +10,10 @@ func Has(f Feature) bool { return Active() >= Number(f) }
 // The features of format 10, by area. They are deleted, with their checks, once Oldest is 10.
 
 // Storage and replication.
+const (
+	// RowCounts has a replica's digest say how many rows it has before the penalty history, and whether they were copied.
+	RowCounts Feature = 10
+)
 
 // The vault.
 

@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"crypto/sha256"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -76,17 +75,7 @@ func (h *Host) leadAfter(last *GroupID) *GroupID {
 	return &all[max(0, slices.IndexFunc(all, func(id GroupID) bool { return id.Compare(*last) > 0 }))]
 }
 
-func (h *Host) digest(job digestJob) (sum core.Digest, ok bool) {
+func (h *Host) digest(job digestJob) (core.Digest, bool) {
 	defer job.rows.Close()
-	hash := sha256.New()
-	for {
-		rows, err := job.rows.Read(digestSlice)
-		if rows == nil {
-			return core.Digest(hash.Sum(nil)), err == nil
-		}
-		hash.Write(rows)
-		if !h.rest(digestEvery) {
-			return sum, false
-		}
-	}
+	return core.DigestRows(job.rows, digestSlice, func() bool { return h.rest(digestEvery) })
 }

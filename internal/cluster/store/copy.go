@@ -70,6 +70,9 @@ type Replacement struct {
 	gap     *Gap
 }
 
+// Copied reports whether the group has ever adopted a Replacement.
+func (g *Group) Copied() bool { return g.generation > 0 }
+
 // Replace begins a Replacement, and makes any earlier one void.
 func (g *Group) Replace() *Replacement { return &Replacement{db: g.db, old: g.space} }
 

@@ -66,7 +66,11 @@ func (w *world) requireSameRows() {
 		}))
 		for _, number := range tr.membership.Members() {
 			if l := w.machines[number].life; l != nil {
-				l.core.PinLog(tr.id, func(rows *store.Pinned, _ uint64) { digests = append(digests, digestOf(rows)) })
+				l.core.PinLog(tr.id, func(rows *store.Pinned, _ uint64) {
+					digest, ok := digestOf(rows)
+					require.True(w.t, ok)
+					digests = append(digests, digest)
+				})
 			}
 		}
 		require.Len(w.t, slices.Compact(digests), 1)

@@ -1,7 +1,11 @@
 package core
 
 import (
-	"slices"
+	"crypto/sha256"
+
+	"harborlane.example/spliced/internal/base/format"
+	"harborlane.example/spliced/internal/cluster/store"
+	"harborlane.example/spliced/internal/contract/keyspace"
 )
 
 // Checksums do not show a row that was wrong when it was written, as after a fault of memory. So a leader now and then names
@@ -9,20 +13,48 @@ import (
 // from a majority neither leads nor is copied. It keeps its rows for the operator, because that majority may be one wrong replica and
 // its copies. A lost packet costs only that comparison. See journal/scrubbing.md.
 
-// Digest is the hash of all of a group's rows.
-type Digest [32]byte
+// Digest sums up all of a group's rows.
+type Digest struct {
+	Sum [32]byte
+	// EarlyRows counts those that sort before the penalty history.
+	EarlyRows uint64
+}
+
+// DigestRows reads rows in pieces of about size bytes, which is a part of the Sum. It gives up if a read fails, or rest returns false.
+func DigestRows(rows *store.Pinned, size int, rest func() bool) (d Digest, ok bool) {
+	hash := sha256.New()
+	for {
+		record, err := rows.Read(size)
+		if record == nil {
+			hash.Sum(d.Sum[:0])
+			return d, err == nil
+		}
+		hash.Write(record)
+		err = store.EachWrite(record, func(key, _ []byte) {
+			if string(key) < keyspace.PenaltyHistory {
+				d.EarlyRows++
+			}
+		})
+		if err != nil || !rest() {
+			return d, false
+		}
+	}
+}
 
 // digestAt asks for a digest if Sum is zero, and otherwise gives one.
 type digestAt struct {
 	At  position `cbor:"1,keyasint"`
-	Sum Digest   `cbor:"2,keyasint,omitzero"`
+	Sum [32]byte `cbor:"2,keyasint,omitzero"`
+	// These need format.RowCounts.
+	EarlyRows uint64 `cbor:"3,keyasint,omitzero"`
+	Copied    bool   `cbor:"4,keyasint,omitzero"`
 }
 
 // comparison is a replica's latest.
 type comparison struct {
-	at position
-	// sums is by machine, and nil once the comparison is decided.
-	sums map[int]Digest
+	at      position
+	digests digests
+	verdict verdict
 	// digesting says that rows are pinned for this one or an earlier one.
 	digesting bool
 }
@@ -52,10 +84,10 @@ func (s *raftGroup) shareDigest(d *digestAt) {
 func (s *raftGroup) onDigest(from int, d *digestAt) error {
 	c := &s.comparison
 	switch {
-	case d.Sum == Digest{} && d.At.Compare(c.at) > 0:
-		c.at, c.sums = d.At, map[int]Digest{}
-	case d.Sum != Digest{} && d.At == c.at && c.sums != nil:
-		c.sums[from] = d.Sum
+	case d.Sum == [32]byte{} && d.At.Compare(c.at) > 0:
+		c.at, c.digests, c.verdict = d.At, digests{}, undecided
+	case d.Sum != [32]byte{} && d.At == c.at && c.digests != nil:
+		c.digests[from] = d
 		s.judgeDigests()
 	}
 	return nil
@@ -68,45 +100,20 @@ func (s *raftGroup) digestIfAsked() {
 		return
 	}
 	c.digesting = true
-	at, outside := c.at, s.core.Outside
-	s.core.Digest(s.data.Pin(), func(sum Digest, ok bool) {
+	at, copied, outside := c.at, s.data.Copied(), s.core.Outside
+	s.core.Digest(s.data.Pin(), func(digest Digest, ok bool) {
+		d := &digestAt{At: at, Sum: digest.Sum}
+		if format.Has(format.RowCounts) {
+			d.EarlyRows, d.Copied = digest.EarlyRows, copied
+		}
 		outside.Resume(Routine(func(*Core) {
 			s.whenBack(func() {
 				if c.digesting = false; ok && s.member() {
-					s.shareDigest(&digestAt{at, sum})
+					s.shareDigest(d)
 				}
 			})
 		}))
 	})
-}
-
-// judgeDigests decides as soon as a majority agrees with this replica or against it, or every member has spoken.
-func (s *raftGroup) judgeDigests() {
-	c, self := &s.comparison, s.core.Self
-	own, known := c.sums[self]
-	if !known {
-		return
-	}
-	hasMajority := func(machine int) bool {
-		sum, heard := c.sums[machine]
-		return heard && s.membership.Majority(func(other int) bool { return c.sums[other] == sum })
-	}
-	members := s.membership.Members()
-	switch i := slices.IndexFunc(members, hasMajority); {
-	case i >= 0 && c.sums[members[i]] == own:
-		s.core.Meter.Comparisons.Add(1)
-		s.setOutvoted(false)
-	case i >= 0:
-		s.core.Meter.Divergences.Add(1)
-		s.core.Log.Error("this replica's rows differ from those of a majority, so it will not lead", "group", s.id, "entry", c.at.Index)
-		s.setOutvoted(true)
-	case len(c.sums) >= len(members):
-		s.core.Meter.Divergences.Add(1)
-		s.core.Log.Error("no majority of this group's replicas has the same rows", "group", s.id, "entry", c.at.Index)
-	default:
-		return
-	}
-	c.sums = nil
 }
 
 func (s *raftGroup) setOutvoted(outvoted bool) {

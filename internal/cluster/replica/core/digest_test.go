@@ -1,7 +1,6 @@
 package core_test
 
 import (
-	"crypto/sha256"
 	"testing"
 	"time"
 
@@ -11,18 +10,9 @@ import (
 	"harborlane.example/spliced/internal/cluster/store"
 )
 
-func digestOf(rows *store.Pinned) core.Digest {
+func digestOf(rows *store.Pinned) (core.Digest, bool) {
 	defer rows.Close()
-	hash := sha256.New()
-	for {
-		record, err := rows.Read(1 << 20)
-		if err != nil {
-			return core.Digest{}
-		} else if record == nil {
-			return core.Digest(hash.Sum(nil))
-		}
-		hash.Write(record)
-	}
+	return core.DigestRows(rows, 1<<20, func() bool { return true })
 }
 
 var oddKey = []byte("odd")
@@ -124,4 +114,79 @@ func TestAnOverrideForAnAbsentMachineLeavesAVerdictStanding(t *testing.T) {
 			require.True(t, m.status().Damaged)
 		})
 	}
+}
+
+const holeFound = "this replica is a copy that lacks rows which another has, so it will not lead"
+
+// holed is a group in which only machine 0 has some rows. The others are copies that lack them, and machine 0 is one too if all are.
+func holed(t *testing.T, allCopied bool) *world {
+	w := rotting(t, 1)
+	w.expectedError = holeFound
+	for _, m := range w.machines {
+		m.restartOn(m.copyDisk())
+	}
+	for _, m := range w.machines {
+		rows, mark := m.life.db.Group(0)
+		draft := store.NewDraft(rows)
+		if m.number == 0 {
+			draft.Put([]byte("Early"), []byte{1})
+			require.NoError(t, rows.Apply(draft.Seal()))
+			require.NoError(t, rows.Freeze(mark).Save())
+		}
+		if m.number > 0 || allCopied {
+			all, err := rows.Snapshot().Read(1 << 30)
+			require.NoError(t, err)
+			copied := rows.Replace()
+			require.NoError(t, copied.Write(all))
+			require.NoError(t, rows.Adopt(copied, mark)())
+		}
+		require.NoError(t, m.life.db.Sync())
+		m.restartOn(m.copyDisk())
+	}
+	require.True(t, w.run(10*time.Second, w.whole))
+	w.put(0)
+	return w
+}
+
+func (w *world) compare() {
+	for _, m := range w.machines {
+		if m.life != nil {
+			m.life.Resume(core.Do(func(c *core.Core) { c.Compare(w.groups[0].id) }))
+		}
+	}
+	w.run(10*time.Second, nil)
+}
+
+func TestCopiesWithAHoleDoNotOutvoteTheReplicaThatHasTheRows(t *testing.T) {
+	for _, allCopied := range []bool{false, true} {
+		w := holed(t, allCopied)
+		for range 2 {
+			w.compare()
+			for _, m := range w.machines {
+				require.Equal(t, m.number > 0, m.status().Damaged, "machine %d", m.number)
+			}
+			require.Equal(t, core.Leader, w.machines[0].status().Role)
+		}
+		for _, m := range w.machines[1:] {
+			m.restartEmpty()
+			require.True(t, w.run(time.Minute, m.whole))
+		}
+		w.compare()
+		require.True(t, w.whole())
+		w.requireSameRows()
+	}
+}
+
+func TestTheVerdictOfTheLastReleaseOnAReplicaThatHasTheRowsIsReversed(t *testing.T) {
+	w := holed(t, false)
+	m := w.machines[0]
+	rows, _ := m.life.db.Group(0)
+	require.NoError(t, rows.SetOutvoted(true)())
+	m.restartOn(m.copyDisk())
+	w.run(10*time.Second, nil)
+	require.True(t, m.status().Damaged)
+	w.compare()
+	require.Equal(t, core.Leader, m.status().Role)
+	require.False(t, m.status().Damaged)
+	require.Equal(t, 2, w.seen[holeFound])
 }

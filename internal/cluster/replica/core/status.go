@@ -107,7 +107,7 @@ func (r *replica) status() Status {
 	if status.Damaged && !status.Blocked {
 		status.Reason = "this machine's copy is damaged, and is replaced once the other machines of all its damaged groups are running and in step"
 		if !r.data.Damaged() {
-			status.Reason = "this machine's rows differ from those of a majority, so it does not lead; find out which are right before you empty any machine"
+			status.Reason = "this machine's rows differ from those of a majority, or lack some that another has, so it does not lead; find out which are right before you empty any machine"
 		}
 	}
 	if r.unsound() && r.leadership != nil && r.ticks-r.leadership.since > stalledTicks {
