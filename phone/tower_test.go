@@ -19,7 +19,6 @@ import (
 	"harborlane.example/spliced/internal/app/cli/clitest"
 	"harborlane.example/spliced/internal/base/ln"
 	"harborlane.example/spliced/internal/keeper/keepertest"
-	"harborlane.example/spliced/internal/keeper/tower"
 	"harborlane.example/spliced/phone"
 	pb "harborlane.example/spliced/proto/spliced/v1"
 )
@@ -133,7 +132,7 @@ func TestAnOrderlyStopLeavesTheTowerItsClaims(t *testing.T) {
 	w.Until("the hub has published", func() bool { return w.hub.Channel(w.channel).ClosingTxid != "" })
 	txid := w.hub.Channel(w.channel).ClosingTxid
 	w.Broadcast(txid)
-	w.Mine(tower.HeadStart+1, w.hub)
+	w.Mine(2, w.hub)
 	commitment := w.Tx(txid)
 	htlc := slices.IndexFunc(commitment.TxOut, func(out *wire.TxOut) bool { return out.Value == 300_000 })
 	w.Until("the tower has claimed", func() bool {

@@ -9,15 +9,17 @@ import (
 func (c *Config) checkTower() error {
 	_, named := c.Tower.Named()
 	return cmp.Or(c.Tower.check("tower"),
-		expect(!named || c.Role == Phone && len(c.Cluster.Machines) <= 1, "tower.address", "is only for a wallet of one machine, and not for a hub"))
+		expect(!named || c.mayHaveTower(), "tower.address", "is only for a wallet of one machine, and not for a hub"))
 }
 
-// Watchtower returns nil if the settings name none.
+func (c *Config) mayHaveTower() bool { return c.Role == Phone && len(c.Cluster.Machines) <= 1 }
+
+// Watchtower returns nil if the settings decline one, or the node can have none.
 func (c *Config) Watchtower() *node.Tower {
-	address, named := c.Tower.Named()
-	if !named {
+	if c.Tower.Address == Declined || !c.mayHaveTower() {
 		return nil
 	}
+	address, _ := c.Tower.Named()
 	return &node.Tower{Address: address, Network: c.Consensus().ID(), Token: c.Tower.Token}
 }
 

@@ -92,7 +92,7 @@ type Config struct {
 	Strangers risk.Strangers
 	// RenewAfter is as in shard.Config.
 	RenewAfter uint64
-	// Tower is nil unless the node is a phone that has one.
+	// Tower is nil unless the node is a phone that may have one.
 	Tower *Tower
 	// Named has the peers that the settings name.
 	Named named.Peers
@@ -182,7 +182,7 @@ type Node struct {
 	peers *peer.Manager
 	graph *graph.Graph // nil without routing peers
 	audit *auditlog.Spool
-	tower *tower.Client // nil without a Tower
+	tower atomic.Pointer[tower.Client] // nil without a tower
 	guard breachGuard
 	stop  context.CancelFunc
 	// meters has one for each shard of a hub.
@@ -260,15 +260,15 @@ func Start(cfg Config) (*Node, error) {
 		MaxMembers:      cfg.MaxMembers, Fees: cfg.Fees, Birth: cmp.Or(cfg.Birth, cfg.FirstHeight), FromSeed: cfg.Birth != 0, AnchorReserve: cfg.AnchorReserve,
 		Disk: cfg.Host.Disk(), Pool: pool, Gap: cmp.Or(cfg.WalletGap, gap), Describe: n.describe, Strangers: cfg.Strangers, Clock: time.Now, Glances: cfg.Glances, Observer: cfg.Observer, Log: cfg.Log,
 	}))
-	startShard := n.expectingPeers(shard.Start(n.withGraph(shard.Config{
+	startShard := n.expectingPeers(shard.Start(n.withTower(n.withGraph(shard.Config{
 		Ring: n.ring, Params: cfg.Params, Shards: cfg.Shards, Moves: moves, Chain: cfg.Chain, Dialer: n.peers, Prefer: n.peers.Prefer, Learn: n.peers.Learn,
 		Recall: n.peers.Recall, Strangers: cfg.Strangers, RenewAfter: cfg.RenewAfter, Named: cfg.Named, Sell: cfg.Sell, NewPrices: &n.prices, Admission: &n.admission, Quarantine: n.quarantine, Clock: time.Now, AlwaysOn: cfg.AlwaysOn, NoForwards: cfg.NoForwards,
 		Coordinator: cfg.Coordinator, Policy: cfg.Policy, FormerDelta: cfg.FormerDelta, StrictDelta: cfg.StrictDelta, Trampoline: cfg.Trampoline, HoldFor: cfg.HoldFor, Birth: cfg.Birth, FirstHeight: cfg.FirstHeight, MayBeCopy: cfg.MayBeCopy,
 		Disk: n.shardsDisk(), PhoneClaim: shard.PhoneDeadlines.Claim, Treasury: cfg.Treasury, RecordsForwards: cfg.Forwards != nil,
 		Deadlines: n.deadlines(), AskHeights: cfg.Chain.Lookout() != nil, ShortOfSpace: cfg.Host.ShortOfSpace, ShortOfCPU: cfg.Host.ShortOfCPU, DateUnknown: cfg.Host.DateUnknown, Glances: cfg.Glances,
 		SettleEvery: cfg.SettleEvery, KeepsReserve: cfg.AnchorReserve > 0, Accept: cfg.Accept, NoHistory: cfg.NoHistory, Observer: n.observe, Log: cfg.Log, Meters: n.meters,
-		Tower: n.startTower(), Vault: n.vault.news(), Descent: n.vault.descent(),
-	})))
+		Vault: n.vault.news(), Descent: n.vault.descent(),
+	}))))
 	for i := range cfg.Shards {
 		n.add(group.Shard(i), startShard)
 	}
@@ -344,8 +344,8 @@ func (n *Node) Close() {
 	if n.graph != nil {
 		n.graph.Close()
 	}
-	if n.tower != nil {
-		n.tower.Close()
+	if client := n.tower.Load(); client != nil {
+		client.Close()
 	}
 }
 

@@ -11,21 +11,30 @@ import (
 	"harborlane.example/spliced/internal/keeper/tower"
 )
 
-// Tower names a phone's watchtower.
+// Tower is what a phone's settings say of its watchtower.
 type Tower struct {
+	// Address is zero if they name none. The phone then keeps any that it has had.
 	Address link.Address
 	// Network is the chain's ID, and Token enrols new channels.
 	Network, Token string
 }
 
-// startTower returns nil for a node that has none.
-func (n *Node) startTower() *shard.Tower {
+// withTower gives the shards their way to the tower.
+func (n *Node) withTower(cfg shard.Config) shard.Config {
 	t := n.cfg.Tower
 	if t == nil {
-		return nil
+		return cfg
 	}
-	n.tower = tower.NewClient(link.Dialer{Address: t.Address, Network: t.Network, Connect: n.cfg.Dial})
-	return &shard.Tower{Caller: n.tower, Key: t.Address.Key, Token: t.Token}
+	cfg.ReachTower = func(name shard.TowerName) tower.Caller {
+		address := link.Address{Key: name.Key, Host: name.Host}
+		n.tower.CompareAndSwap(nil, tower.NewClient(link.Dialer{Address: address, Network: t.Network, Connect: n.cfg.Dial}))
+		return n.tower.Load()
+	}
+	if t.Address != (link.Address{}) {
+		name := shard.TowerName{Key: t.Address.Key, Host: t.Address.Host, Token: t.Token}
+		cfg.Tower = &shard.Tower{Caller: cfg.ReachTower(name), TowerName: name}
+	}
+	return cfg
 }
 
 // flushTower sends the tower all that it lacks, and waits a little for its answers. It follows the end of the
@@ -33,7 +42,7 @@ func (n *Node) startTower() *shard.Tower {
 func (n *Node) flushTower() {
 	// within allows for one call that is in flight, and for the next.
 	const within, poll = 7 * time.Second, 10 * time.Millisecond
-	if n.tower == nil {
+	if n.tower.Load() == nil {
 		return
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), within)

@@ -18,6 +18,10 @@ const (
 // The vault.
 
 // The tower.
+const (
+	// NamedTower stores a wallet's tower and token, so that a restore keeps them.
+	NamedTower Feature = 10
+)
 
 // Debts, fundings and settlements.
 

@@ -9,7 +9,7 @@ import (
 	"harborlane.example/spliced/internal/chain"
 )
 
-// A flood can make a script's history too long to list, but a server still proves any transaction that it is asked for by
+// A flood can make a script's history too long to list, and a server can lie about one, but it may still prove any transaction that it is asked for by
 // name. A filter's Rumours have those names. They may be false, so a failure to prove one is not the server's fault.
 
 // maxFalseRumours bounds the useless proofs that a lying tower can have us ask for in one session.
@@ -27,14 +27,13 @@ type spendRumour struct {
 	by chain.Receipt
 }
 
-// addRumoured adds the rumoured spends that prove true. It asks only about outputs whose histories are lacking, so that
-// a tower cannot delay a phone that has no need of it.
+// addRumoured adds the rumoured spends that prove true, since a history may be lacking or leave one out. It asks only about
+// watched outputs, so a tower can have few true ones proved.
 func (s *session) addRumoured(lookedUp spenders, f *chain.Filter, outputs outputSet, upTo int32) spenders {
 	spends := spenders{}
 	maps.Copy(spends, lookedUp)
 	for at, rumour := range f.Rumours {
-		o, watched := outputs[at]
-		if watched && rumour.Height <= upTo && s.lacksHistory(hashScript(o.Out.PkScript)) && s.proves(spendRumour{at, rumour}) {
+		if _, watched := outputs[at]; watched && rumour.Height <= upTo && s.proves(spendRumour{at, rumour}) {
 			spends[at] = entry{ID: txID{rumour.ID}, Height: rumour.Height}
 		}
 	}

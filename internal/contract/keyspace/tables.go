@@ -99,6 +99,7 @@ var (
 	Orphans          = shared("ho")
 	Review           = shared("hr")
 	LastOverride     = shared("hv")
+	NamedTower       = local("Rx")
 )
 
 // Events, and the listings of the API. A listing's prefix is "Et" and its op.Table. Times are in nanoseconds.

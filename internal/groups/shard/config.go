@@ -17,6 +17,7 @@ import (
 	"harborlane.example/spliced/internal/groupkit/move"
 	"harborlane.example/spliced/internal/groupkit/quarantine"
 	"harborlane.example/spliced/internal/groups/shard/admission"
+	"harborlane.example/spliced/internal/keeper/tower"
 	"harborlane.example/spliced/internal/money/recovery"
 	"harborlane.example/spliced/internal/money/risk"
 	"harborlane.example/spliced/internal/money/treasury"
@@ -33,8 +34,10 @@ type Config struct {
 	Shards int
 	Chain  chain.Source
 	Dialer peer.Dialer
-	// Tower is nil on a hub, and on a phone that has none.
+	// Tower is nil on a hub, and on a phone whose settings name none.
 	Tower *Tower
+	// ReachTower, if set, lets such a phone go on with the one that it had. It is nil if the settings decline a tower.
+	ReachTower func(TowerName) tower.Caller
 	// Moves is the same as the control group's.
 	Moves move.Config
 	// Prefer, if set, is told which peers are in the middle of a splice.

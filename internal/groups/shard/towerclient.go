@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -17,14 +18,6 @@ import (
 	"harborlane.example/spliced/internal/protocol/wallet"
 )
 
-// Tower is a phone's watchtower.
-type Tower struct {
-	tower.Caller
-	// Key is the tower's own. Each tower knows a channel by another key.
-	Key   curve.Point
-	Token string
-}
-
 const (
 	// towerLeisure is how long secrets wait that protect no gain of ours.
 	towerLeisure = time.Minute
@@ -36,18 +29,20 @@ const (
 	towerHeartbeat = 10 * time.Minute
 	// towerRetryAfter is the least wait before a failed Update is repeated.
 	towerRetryAfter = time.Second
-	// towerAlarmAfter is how long a tower may fail or lag before that is an alarm. Retries double up to it.
+	// towerAlarmAfter is how long a tower may fail, lag or be silent before that is an alarm. Retries double up to it.
 	towerAlarmAfter = 30 * time.Second
 	// towerLag is the blocks by which a tower may be behind us.
 	towerLag = 6
 )
 
-// towerClient is the service that keeps a phone's watchtower up to date. It stores nothing, and each run begins with an
+// towerClient is the service that keeps a phone's watchtower up to date. It stores nothing of a channel, and each run begins with an
 // Update for every channel. An Update waits for our own disk, but not for a vault, which could otherwise switch the tower off.
 type towerClient struct {
 	*host
 	wards  []*ward
 	payout []byte
+	// named says that the store has the TowerName.
+	named bool
 }
 
 // ward is one channel's standing with the tower.
@@ -63,11 +58,11 @@ type ward struct {
 	dueAt, sentAt, answeredAt time.Time
 	// claimsAt is from when Updates have the claims of the settled payments, or zero if there are none.
 	claimsAt time.Time
-	// troubleSince is when the tower began to fail or lag, and retry is the present wait.
+	// fault is what was wrong with the last answer, or with the wait for one. retry is the present wait before a repeat.
+	fault channel.Gap
+	retry time.Duration
+	// troubleSince is when that fault or a gap of the channel's began.
 	troubleSince time.Time
-	retry        time.Duration
-	// alarm is that trouble, once it has lasted.
-	alarm string
 }
 
 // towerAnswer is the event for the end of an Update.
@@ -103,7 +98,7 @@ func (s *towerClient) note(e *entry) {
 	was := w.seen
 	switch {
 	case mark == was:
-	case mark.Balance > was.Balance, mark.Shortfall > 0 && was.Shortfall == 0, mark.OnChain != was.OnChain:
+	case mark.Gain > was.Gain, mark.Shortfall > 0 && was.Shortfall == 0, mark.OnChain != was.OnChain, mark.Close != was.Close:
 		w.hasten(now)
 	default:
 		w.hasten(now.Add(towerLeisure))
@@ -141,6 +136,7 @@ func (s *towerClient) block(*chain.Block) (changed bool) {
 }
 
 func (s *towerClient) review() (due time.Time) {
+	s.storeName()
 	s.wards = slices.DeleteFunc(s.wards, func(w *ward) bool {
 		over := w.gone || !channel.Warded{Channel: w.Channel}.NeedsTower()
 		if over {
@@ -156,14 +152,37 @@ func (s *towerClient) review() (due time.Time) {
 		switch late := w.sentAt.Add(towerPatience); {
 		case w.flying == nil:
 			due = group.Sooner(due, w.nextAt())
-		case w.told == w.seen:
 		case late.After(now):
 			due = group.Sooner(due, late)
-		case s.setStanding(w, false):
-			due = now // The channel's view is saved in the next Step.
+		case w.fault == channel.Gap{}:
+			w.fault, w.troubleSince = channel.Gap{Reason: lacksState + "it has not answered"}, group.Sooner(w.troubleSince, w.sentAt)
 		}
+		due = group.Sooner(due, s.judge(w))
 	}
 	return due
+}
+
+// judge tells the channel its standing, and returns when that may next change.
+func (s *towerClient) judge(w *ward) (due time.Time) {
+	c, now := channel.Warded{Channel: w.Channel}, s.shared.Now
+	trouble, alarm := cmp.Or(w.fault, c.Gap()), ""
+	w.troubleSince = group.Sooner(w.troubleSince, now)
+	switch {
+	case trouble == channel.Gap{}:
+		w.troubleSince = time.Time{}
+	case trouble.Lasting || now.Sub(w.troubleSince).Abs() >= towerAlarmAfter:
+		alarm = trouble.Reason
+	default:
+		due = w.troubleSince.Add(towerAlarmAfter)
+	}
+	if !c.SetStanding(w.registered && w.fault == channel.Gap{}, alarm) {
+		return due
+	}
+	if alarm != "" {
+		s.Log.Warn("the channel is not guarded", "channel", w.Alias.String(), "reason", alarm)
+	}
+	s.table.Touch(w.entry)
+	return now // The channel's view is saved in the next Step.
 }
 
 func (s *towerClient) send(w *ward) {
@@ -196,49 +215,39 @@ func (s *towerClient) answered(a *towerAnswer) {
 		w.hasten(now)
 		return
 	}
+	c := channel.Warded{Channel: w.Channel}
 	if a.err == nil {
 		w.told, w.registered = w.tried, true
-		if (channel.Warded{Channel: w.Channel}).TakeReport(a.report) {
+		if c.TakeReport(w.told, a.report) {
 			s.table.Touch(w.entry)
 		}
 	}
-	trouble, lasting := s.troubleIn(a)
-	if trouble == "" {
-		w.troubleSince, w.retry = time.Time{}, 0
+	w.fault = s.faultIn(a)
+	if gap := c.Gap(); w.fault == (channel.Gap{}) && (gap == channel.Gap{} || gap.Lasting) {
+		w.retry = 0
 	} else {
 		w.troubleSince, w.retry = group.Sooner(w.troubleSince, w.sentAt), min(max(towerRetryAfter, 2*w.retry), towerAlarmAfter)
 		w.hasten(now.Add(w.retry))
 	}
-	if w.alarm = ""; lasting || now.Sub(w.troubleSince) >= towerAlarmAfter {
-		w.alarm = trouble
-	}
-	s.setStanding(w, trouble == "")
+	s.judge(w)
 }
 
-// troubleIn says why an answer leaves the channel unguarded, and whether waiting for the tower is no cure.
-func (s *towerClient) troubleIn(a *towerAnswer) (trouble string, lasting bool) {
+const lacksState = "the watchtower does not have this channel's latest state: "
+
+// faultIn says why an answer leaves the channel unguarded, if it does.
+func (s *towerClient) faultIn(a *towerAnswer) (fault channel.Gap) {
 	switch {
 	case a.err != nil:
-		return fmt.Sprint("the watchtower does not have this channel's latest state: ", a.err), errors.Is(a.err, link.BadToken) || errors.Is(a.err, link.WrongService)
+		fault.Reason, fault.Lasting = lacksState+a.err.Error(), errors.Is(a.err, link.BadToken) || errors.Is(a.err, link.WrongService)
 	case a.ward.leftOut > 0:
-		return fmt.Sprintf("the watchtower has no room for the claims of %d payments that the peer has yet to sign for; keep the wallet running", a.ward.leftOut), true
+		fault.Reason = fmt.Sprintf("the watchtower has no room for the claims of %d payments that the peer has yet to sign for; keep the wallet running", a.ward.leftOut)
+		fault.Lasting = true
 	case a.report.Newer != nil && len(a.to.Claims) > 0:
-		return "the watchtower takes no claims from a state that is behind its own", false
+		fault.Reason = "the watchtower takes no claims from a state that is behind its own"
 	case a.report.Height+towerLag < s.shared.Tip:
-		return "the watchtower is behind the chain", false
+		fault.Reason = "the watchtower is behind the chain"
 	}
-	return "", false
-}
-
-func (s *towerClient) setStanding(w *ward, confirmed bool) (changed bool) {
-	if !(channel.Warded{Channel: w.Channel}).SetStanding(confirmed, w.alarm) {
-		return false
-	}
-	if w.alarm != "" {
-		s.Log.Warn("the channel is not guarded", "channel", w.Alias.String(), "reason", w.alarm)
-	}
-	s.table.Touch(w.entry)
-	return true
+	return fault
 }
 
 // awaited reports whether an Update is due or in flight. After a sleep, its answer may have a commitment to punish.
@@ -254,7 +263,7 @@ func (s *towerClient) duty() (open bool) {
 		overdue := now.Sub(w.sentAt).Abs() >= towerPatience
 		switch {
 		case w.registered && w.told == w.seen && !w.awaited(now):
-		case w.tried != w.seen, w.flying == nil && (w.troubleSince.IsZero() || now.Sub(w.answeredAt).Abs() >= towerRetryAfter):
+		case w.tried != w.seen, w.flying == nil && (w.retry == 0 || now.Sub(w.answeredAt).Abs() >= towerRetryAfter):
 			if overdue {
 				w.flying = nil
 			}

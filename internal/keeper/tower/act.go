@@ -16,9 +16,6 @@ import (
 	"harborlane.example/spliced/internal/money/sweep"
 )
 
-// HeadStart is the blocks for which a phone's claims are left to the phone. One that is running pays a better fee.
-const HeadStart = 6
-
 // bid is the last fee that a penalty has offered, and the height at which it was raised.
 type bid struct {
 	Fee    ln.Sat `cbor:"1,keyasint"`
@@ -48,15 +45,17 @@ func (c *channel) revoked(s *suspect) (claim.Revoked, []byte) {
 // Each has one input, since a registrant can spend its own outputs, and would otherwise void a sweep of others'.
 func (t *Tower) Act(market ln.FeeRate) (txs []*wire.MsgTx) {
 	var penalties, claims []offer
+	climbs := map[claimID]climb{}
 	for _, s := range t.suspects {
 		if !slices.ContainsFunc(s.Outputs, func(o output) bool { return !o.spent() }) {
 			continue
 		}
 		for _, id := range s.Channels {
 			c := t.channel(id)
-			penalties, claims = append(penalties, t.penalties(s, c, market)...), append(claims, t.claims(s, c)...)
+			penalties, claims = append(penalties, t.penalties(s, c, market)...), append(claims, t.claims(s, c, market, climbs)...)
 		}
 	}
+	t.climbs = climbs
 	for _, offers := range [][]offer{penalties, claims} {
 		slices.SortStableFunc(offers, func(a, b offer) int { return cmp.Compare(b.amount, a.amount) })
 		for _, o := range offers {
@@ -112,15 +111,17 @@ func (o *output) raiseBid(path *claim.Path, payout []byte, market ln.FeeRate, he
 
 // claims leaves out those that could be no HTLC's, since anybody who knows a mask can leave claims on its commitments.
 // Another channel's claim on the same output displaces none: the cheat could leave one that is valid and never final.
-func (t *Tower) claims(s *suspect, c *channel) (offers []offer) {
+func (t *Tower) claims(s *suspect, c *channel, market ln.FeeRate, climbs map[claimID]climb) (offers []offer) {
 	depth := chain.Depth(s.Tx.Height, t.height())
-	if depth < HeadStart {
-		return nil
-	}
 	for _, ladder := range openClaims(c.Claims, s.Tx.ID) {
-		i := slices.IndexFunc(s.Outputs, func(o output) bool { return o.OutPoint == ladder[0].TxIn[0].PreviousOutPoint && !o.spent() })
-		if tx := ladder.highest(depth); i >= 0 && tx != nil && s.Outputs[i].fits(tx.TxIn[0].Witness) {
-			offers = append(offers, offer{tx, s.Outputs[i].Amount})
+		id := claimID{c.id, ladder[0].TxIn[0].PreviousOutPoint}
+		i := slices.IndexFunc(s.Outputs, func(o output) bool { return o.OutPoint == id.output && !o.spent() })
+		if i < 0 {
+			continue
+		}
+		o, climb := &s.Outputs[i], t.climbs[id]
+		if tx := climb.next(ladder, o.Amount, depth, market); tx != nil && o.fits(tx.TxIn[0].Witness) {
+			offers, climbs[id] = append(offers, offer{tx, o.Amount}), climb
 		}
 	}
 	return offers

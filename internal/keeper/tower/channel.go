@@ -17,8 +17,9 @@ import (
 const (
 	// margin is how far past a channel's newest number commitments still match, since a phone does not report each one.
 	margin = 1 << 20
-	// keepFor is a year of blocks, after which a silent channel is dropped.
-	keepFor = 52_560
+	// A silent channel is dropped after a year, by both the blocks and the clock. Blocks race while a Bitcoin node syncs, and a clock can be wrong.
+	keepBlocks = 52_560
+	keepFor    = 365 * 24 * time.Hour
 	// prunedPerBlock goes through a million channels in a week.
 	prunedPerBlock = 1024
 	// UpdateEvery is the mean time between a channel's Updates, and updateBurst how far they may run ahead of that.
@@ -43,6 +44,8 @@ type channel struct {
 	PaidUntil int64 `cbor:"8,keyasint"`
 	// Gift is the last that the sponsor has made.
 	Gift gift `cbor:"9,keyasint,omitzero"`
+	// Since is that of the progress at its enrolment.
+	Since int32 `cbor:"10,keyasint,omitzero"`
 
 	id curve.Point
 }
@@ -79,7 +82,7 @@ func (t *Tower) Update(caller curve.Point, u *Update) (*Report, error) {
 	if err := c.pace(t.Now()); err != nil {
 		return nil, err
 	}
-	report := &Report{Height: t.height()}
+	report := &Report{Height: t.height(), Since: c.Since}
 	switch {
 	case u.Revoked.Extends(&c.Revoked):
 		c.Claims = mergeClaims(c.Claims, u.Claims, u.Revoked.Count())
@@ -125,7 +128,7 @@ func (t *Tower) register(caller curve.Point, r *Registration) (*channel, error) 
 	if t.load(tokenKey(allowed.Name), &use); use.Channels >= allowed.Uses {
 		return nil, token.ErrUsedUp
 	}
-	c := &channel{Terms: r.Terms, Key: curve.Public(r.Secret), Token: allowed.Name, id: caller}
+	c := &channel{Terms: r.Terms, Key: curve.Public(r.Secret), Token: allowed.Name, Since: t.progress.Since, id: caller}
 	if !curve.Valid(c.Key) || c.Mask > bolt3.MaxNumber || !txscript.IsWitnessProgram(c.Payout) {
 		return nil, link.Invalid.Errorf("a channel needs a valid key, a mask of 48 bits and a segwit payout script")
 	}
@@ -161,7 +164,7 @@ func (t *Tower) extendReach(c *channel, newest uint64) {
 // prune drops the channels of the next slice that have long been silent, unless a commitment of theirs has an unspent output.
 func (t *Tower) prune() {
 	var silent []*channel
-	from, left := t.progress.PruneFrom, prunedPerBlock
+	from, left, now := t.progress.PruneFrom, prunedPerBlock, t.Now()
 	t.progress.PruneFrom = nil
 	t.Rows.Scan([]byte{channelRow}, from, func(key, value []byte) bool {
 		if left--; left < 0 {
@@ -169,7 +172,7 @@ func (t *Tower) prune() {
 			return false
 		}
 		c := &channel{id: curve.Point(key[1:])}
-		if decode(key, value, c); t.height()-c.HeardAt >= keepFor && len(t.suspectsOf(c)) == 0 {
+		if decode(key, value, c); t.height()-c.HeardAt >= keepBlocks && now.Sub(time.Unix(0, c.PaidUntil)) >= keepFor && len(t.suspectsOf(c)) == 0 {
 			silent = append(silent, c)
 		}
 		return true

@@ -154,13 +154,3 @@ func unpack(plain []byte, commitment chainhash.Hash) (claims []Ladder) {
 	}
 	return claims
 }
-
-// highest returns the dearest version that a block could hold when the output has that many confirmations before it, or nil.
-func (l Ladder) highest(depth int) *wire.MsgTx {
-	for _, tx := range slices.Backward(l) {
-		if int64(tx.TxIn[0].Sequence) <= int64(depth) {
-			return tx
-		}
-	}
-	return nil
-}

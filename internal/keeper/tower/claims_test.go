@@ -33,7 +33,7 @@ func TestAnOldDeviceTakesNoClaimOffTheTower(t *testing.T) {
 	require.Greater(t, len(s.tower.Updates), before)
 	s.phone.Stop()
 	require.NoError(t, s.Chain.Force(commitment))
-	s.Mine(tower.HeadStart + 1)
+	s.Mine(2)
 	s.about(110_000, s.rescued())
 }
 
@@ -47,7 +47,7 @@ func TestAClaimThatOutlivesItsCommitmentIsBookedAsNoLoss(t *testing.T) {
 	s.switchOff()
 	s.hub.Stop()
 	require.NoError(t, s.Chain.Force(revoked))
-	s.Mine(tower.HeadStart + 1)
+	s.Mine(2)
 	s.about(stake, s.rescued())
 	s.about(rig.Capacity, s.phoneOwns())
 }

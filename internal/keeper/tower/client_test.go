@@ -181,8 +181,6 @@ func TestTheTowerClaimsASettledPaymentOnEitherCommitment(t *testing.T) {
 				}
 				s.switchOff()
 				require.NoError(t, s.Chain.Force(commitment))
-				s.Mine(tower.HeadStart - 1)
-				require.Empty(t, s.tower.Broadcast)
 				s.Mine(2)
 				claim := s.spender(s.outputOf(commitment, amount))
 				require.Equal(t, s.tower.Broadcast[0].TxHash(), claim.TxHash())
@@ -294,7 +292,7 @@ func TestManyEqualPaymentsAreAllClaimedOnThePayersCommitment(t *testing.T) {
 	commitment := s.hub.Commitments()[0].Tx
 	s.switchOff()
 	require.NoError(t, s.Chain.Force(commitment))
-	s.Mine(tower.HeadStart)
+	s.Mine(1)
 	require.Len(t, s.tower.Broadcast, count)
 }
 

@@ -8,12 +8,15 @@
 package tower
 
 import (
+	"encoding/binary"
+
 	"github.com/btcsuite/btcd/wire/v2"
 
 	"harborlane.example/spliced/internal/base/ln"
 	"harborlane.example/spliced/internal/bolt/bolt3"
 	"harborlane.example/spliced/internal/chain"
 	"harborlane.example/spliced/internal/crypto/curve"
+	"harborlane.example/spliced/internal/crypto/hashes"
 	"harborlane.example/spliced/internal/keeper/link"
 )
 
@@ -75,6 +78,8 @@ type Report struct {
 	Newer *bolt3.Revocations `cbor:"2,keyasint,omitzero"`
 	// Sightings are the mined commitments that have one of the channel's numbers, in any form. Some are other channels'.
 	Sightings []Sighting `cbor:"3,keyasint,omitempty"`
+	// Since is the height from which they are complete. It is zero for a channel that enrolled with a tower of 0.6.0.
+	Since int32 `cbor:"4,keyasint,omitzero"`
 }
 
 // Sighting is a mined commitment.
@@ -84,4 +89,12 @@ type Sighting struct {
 	Txs []chain.Receipt `cbor:"2,keyasint"`
 	// Spent has the output that each of those spends takes.
 	Spent []wire.OutPoint `cbor:"3,keyasint,omitempty"`
+	// Shown is the ScriptMark of the funding's witness script. A tower of 0.6.0 gives none.
+	Shown uint64 `cbor:"4,keyasint,omitzero"`
+}
+
+// ScriptMark shows that a tower has seen the witness script of a funding, which only the channel's ends know until it is spent.
+func ScriptMark(script []byte) uint64 {
+	mac := hashes.HMAC([]byte("spliced tower sighting"), script)
+	return binary.BigEndian.Uint64(mac[:])
 }

@@ -15,8 +15,8 @@ import (
 	"harborlane.example/spliced/internal/crypto/curve"
 )
 
-// suspect is a mined commitment with a number that some channel may have. It is kept once however many match, so that
-// lookalikes cost their sender as much block space as they cost the tower memory.
+// suspect is a mined commitment. It is kept once however many channels match, so that lookalikes cost their sender as
+// much block space as they cost the tower memory.
 type suspect struct {
 	Tx      chain.Receipt  `cbor:"1,keyasint"`
 	Number  bolt3.Obscured `cbor:"2,keyasint"`
@@ -25,6 +25,10 @@ type suspect struct {
 	Outputs []output `cbor:"4,keyasint"`
 	// Channels are those with an output to punish here, or with claims.
 	Channels []curve.Point `cbor:"5,keyasint,omitempty"`
+	// Stray says that no channel has had its number so far.
+	Stray bool `cbor:"6,keyasint,omitzero"`
+	// Shown is as in a Sighting.
+	Shown uint64 `cbor:"7,keyasint,omitzero"`
 }
 
 type output struct {
@@ -70,15 +74,40 @@ func (t *Tower) Connect(b *chain.Block) {
 	if len(t.suspects) > known {
 		slices.SortFunc(t.suspects, (*suspect).compare)
 	}
-	t.suspects = slices.DeleteFunc(t.suspects, func(s *suspect) bool {
+	for _, s := range t.suspects {
 		t.follow(s, b)
-		over := s.over(b.Height)
+	}
+	since := t.straysSince()
+	t.progress.Since = max(t.progress.Since, since)
+	t.suspects = slices.DeleteFunc(t.suspects, func(s *suspect) bool {
+		over := s.over(b.Height) || s.Stray && s.Tx.Height < since
 		if over {
 			t.Rows.Delete(s.key())
 		}
 		return over
 	})
 	t.prune()
+}
+
+// MaxStrayOutputs bounds the memory of the commitments that are kept for channels which have yet to enrol. Each counts as one more.
+const MaxStrayOutputs = 1 << 18
+
+// straysSince returns the lowest height whose strays there is room for.
+func (t *Tower) straysSince() int32 {
+	var byAge [chain.RecheckDepth]int
+	for _, s := range t.suspects {
+		if age := t.height() - s.Tx.Height; s.Stray && age < chain.RecheckDepth {
+			byAge[age] += 1 + len(s.Outputs)
+		}
+	}
+	since, room := t.height()+1, MaxStrayOutputs
+	for _, outputs := range byAge {
+		if room -= outputs; room < 0 {
+			break
+		}
+		since--
+	}
+	return since
 }
 
 // undo forgets the blocks from a height on.
@@ -102,11 +131,11 @@ func (t *Tower) undo(from int32) {
 }
 
 func (t *Tower) examine(tx *chain.Tx, number bolt3.Obscured, height int32) {
-	ids := t.matching(number)
-	if len(ids) == 0 {
-		return
+	ids, in := t.matching(number), tx.TxIn[0]
+	s := &suspect{
+		Tx: chain.Receipt{Height: height, ID: tx.ID}, Number: number, Funding: in.PreviousOutPoint,
+		Stray: len(ids) == 0, Shown: ScriptMark(bolt3.WitnessScript(in.Witness)),
 	}
-	s := &suspect{Tx: chain.Receipt{Height: height, ID: tx.ID}, Number: number, Funding: tx.TxIn[0].PreviousOutPoint}
 	for i := range tx.TxOut {
 		s.watch(tx, i, height)
 	}
@@ -204,13 +233,14 @@ func (t *Tower) review(c *channel) (sightings []Sighting) {
 	suspects := t.suspectsOf(c)
 	room := MaxSighted - len(suspects)
 	for _, s := range suspects {
-		if t.link(s, c) {
+		if t.link(s, c) || s.Stray {
+			s.Stray = false
 			t.save(s)
 		}
 		if len(sightings) == MaxSighted {
 			continue
 		}
-		sighting := Sighting{Funding: s.Funding, Txs: []chain.Receipt{s.Tx}}
+		sighting := Sighting{Funding: s.Funding, Txs: []chain.Receipt{s.Tx}, Shown: s.Shown}
 		for _, o := range s.Outputs {
 			if o.spent() && room > 0 {
 				sighting.Txs, sighting.Spent, room = append(sighting.Txs, o.Spend), append(sighting.Spent, o.OutPoint), room-1

@@ -26,7 +26,9 @@ type Tower struct {
 	progress progress
 	// suspects is in order of number, and then of txid.
 	suspects []*suspect
-	curve    *curve.Batch
+	// climbs has the claims that the last Act offered. After a restart each begins again at the market.
+	climbs map[claimID]climb
+	curve  *curve.Batch
 }
 
 type progress struct {
@@ -36,6 +38,8 @@ type progress struct {
 	Before []chainhash.Hash `cbor:"3,keyasint"`
 	// PruneFrom is the key from which to look for channels to drop.
 	PruneFrom []byte `cbor:"2,keyasint"`
+	// Since is the height from which every commitment has been kept, whoever's it is. It is zero in a store of 0.6.0, which kept no strays.
+	Since int32 `cbor:"4,keyasint,omitzero"`
 }
 
 // keptHashes is deeper than any reorg that Bitcoin has had.
@@ -54,10 +58,17 @@ func (p *progress) moveTo(b *chain.Block) (follows bool) {
 	return true
 }
 
-// Open returns the Tower that the rows hold. A new one reads the blocks after tip.
-func Open(cfg Config, tip chain.Cursor) *Tower {
-	t := &Tower{Config: cfg, progress: progress{At: tip}, curve: curve.NewBatch()}
-	if !t.load([]byte{progressRow}, &t.progress) {
+// LookBack is how many past blocks a new Tower should read. A commitment in them may yet be punished for a phone that enrols.
+const LookBack = 2016
+
+// Open returns the Tower that the rows hold. One that is new, or has kept no strays, reads the blocks that follow after.
+func Open(cfg Config, after chain.Cursor) *Tower {
+	t := &Tower{Config: cfg, progress: progress{At: after}, curve: curve.NewBatch()}
+	if t.load([]byte{progressRow}, &t.progress); t.progress.Since == 0 {
+		if t.height() > after.Height {
+			t.progress = progress{At: after}
+		}
+		t.progress.Since = t.height() + 1
 		t.saveProgress()
 	}
 	t.Rows.Scan([]byte{suspectRow}, nil, func(key, value []byte) bool {

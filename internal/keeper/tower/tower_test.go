@@ -97,7 +97,7 @@ func TestACommitmentThatIsMinedBeforeItsSecretArrivesIsReportedAndPunished(t *te
 	cheat := c.Commitment(5000, c.Delayed(5000, 20_000))
 	b.mineAfter(1, cheat, towertest.New(2).Commitment(3, someHTLC()))
 	require.Empty(t, b.due())
-	want := tower.Sighting{Funding: cheat.TxIn[0].PreviousOutPoint, Txs: []chain.Receipt{{Height: 101, ID: cheat.TxHash()}}}
+	want := tower.Sighting{Funding: cheat.TxIn[0].PreviousOutPoint, Txs: []chain.Receipt{{Height: 101, ID: cheat.TxHash()}}, Shown: tower.ScriptMark(nil)}
 	require.Equal(t, []tower.Sighting{want}, b.update(c, 6000).Sightings)
 	require.Equal(t, outputsOf(cheat, 0), b.due())
 }
@@ -108,6 +108,7 @@ func TestACommitmentWithNoBalanceIsWatchedForItsSecondStageAlsoPastAYear(t *test
 	b.update(idle, 10)
 	cheat := c.Commitment(4, someHTLC())
 	b.mineAfter(1, cheat)
+	b.now = b.now.AddDate(1, 0, 2)
 	b.mineAfter(pastAYear)
 	require.False(t, b.Enrolled(idle.Caller))
 	second := &wire.MsgTx{TxIn: []*wire.TxIn{{}, {PreviousOutPoint: outputsOf(cheat, 0)[0]}}, TxOut: []*wire.TxOut{someHTLC(), c.Delayed(4, 50_000)}}

@@ -54,12 +54,16 @@ func (t *Tower) Restart() {
 	t.rules = tower.Open(tower.Config{Rows: t.Rows, Tokens: t.issuer(), Now: t.world.Now, Raise: raise}, t.world.Chain.Source().Tip())
 }
 
-// SetTower takes effect at the node's next start. t may be nil.
+// SetTower takes effect at the node's next start. nil declines one.
 func (n *Node) SetTower(t *Tower) {
-	if n.Tower, n.shard.Tower = t, nil; t != nil {
-		n.shard.Tower = &shard.Tower{Caller: t, Token: t.Token}
+	if n.Tower, n.shard.Tower, n.shard.ReachTower = t, nil, nil; t != nil {
+		n.shard.Tower = &shard.Tower{Caller: t, TowerName: shard.TowerName{Token: t.Token}}
+		n.shard.ReachTower = func(shard.TowerName) tower.Caller { return t }
 	}
 }
+
+// UnnameTower leaves the node's tower out of its settings, as a restore does.
+func (n *Node) UnnameTower() { n.shard.Tower = nil }
 
 // Update implements tower.Caller.
 func (t *Tower) Update(as curve.Scalar, u *tower.Update, done func(*tower.Report, error)) {

@@ -88,7 +88,7 @@ func (l *life) towerConfig() *shard.Tower {
 	if l.tower == nil || l.node == l.hub {
 		return nil
 	}
-	return &shard.Tower{Caller: towerLink{l}, Token: l.tower.token}
+	return &shard.Tower{Caller: towerLink{l}, TowerName: shard.TowerName{Token: l.tower.token}}
 }
 
 // Update implements tower.Caller. In the storm it may fail before or after it has taken effect.

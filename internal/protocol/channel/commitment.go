@@ -24,7 +24,7 @@ type batch struct {
 // MidRound reports whether we can sign nothing until the peer has revoked.
 func (c *Channel) MidRound() bool { return c.commits.AwaitsRevocation() }
 
-// signNext signs all waiting updates in one commitment. It needs CanSign.
+// signNext signs all waiting updates in one commitment. No revocation may be outstanding.
 func (s *session) signNext() {
 	s.c.pacer.BeginRound()
 	s.sendSigned(true)

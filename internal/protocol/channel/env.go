@@ -43,6 +43,8 @@ type Env struct {
 	MayHaveReceipt func(ln.Hash) bool
 	// HasTower says that the node has a watchtower.
 	HasTower bool
+	// Light says that it reads only the transactions that its servers show it.
+	Light bool
 	// FromSeed says that the node was restored from its seed.
 	FromSeed bool
 	// PaymentKeys are those that new channels draw from.

@@ -127,13 +127,18 @@ func (open) advance(c *Channel) (wake time.Time) {
 	wake = c.Splicer.FollowChain()
 	if s := c.session; c.Online() {
 		s.announcePolicy()
-		c.Splicer.Prepare()
+		splices := !s.movesToTowerKeys()
+		if splices {
+			c.Splicer.Prepare()
+		}
 		if len(c.delayed) > 0 {
 			wake = group.Sooner(wake, c.releaseFailures())
 		}
 		held := s.sendUpdates()
 		paused, sent := c.pause.Paused(), len(s.conn.Out)
-		wake = group.Sooner(wake, c.Splicer.Advance())
+		if splices {
+			wake = group.Sooner(wake, c.Splicer.Advance())
+		}
 		// Ending a pause releases the removals that it held, and beginning one ends any lingering.
 		if paused || c.pause.Paused() || len(s.conn.Out) != sent {
 			held = s.sendUpdates()

@@ -2,14 +2,15 @@ package channel
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 
+	"github.com/btcsuite/btcd/chainhash/v2"
 	"github.com/btcsuite/btcd/wire/v2"
 
 	"harborlane.example/spliced/internal/base/ln"
 	"harborlane.example/spliced/internal/bolt/bolt3"
 	"harborlane.example/spliced/internal/chain"
-	"harborlane.example/spliced/internal/contract/op"
 	"harborlane.example/spliced/internal/keeper/tower"
 	"harborlane.example/spliced/internal/protocol/channel/base"
 	"harborlane.example/spliced/internal/protocol/channel/commitments"
@@ -20,22 +21,30 @@ type Warded struct{ *Channel }
 
 // towerState is what that client has told the channel. It is not stored, since each run asks the tower again.
 type towerState struct {
-	// confirmed says that the tower has answered and keeps up, and trouble says why not, once that is cause for alarm.
-	confirmed bool
-	trouble   string
-	// sighted has what the tower says has spent the funding, and the outputs of that close.
+	// sound says that the tower's last answer left nothing to be desired. alarm says why the channel is not guarded, once that is cause for one.
+	sound bool
+	alarm string
+	// held is what the tower has acknowledged, and height and since are from its Report.
+	held          TowerMark
+	height, since int32
+	// sighted has what the tower says has spent the funding, and the outputs of that close. shown says that it knows that funding's script.
 	sighted map[wire.OutPoint]chain.Receipt
+	shown   bool
+	// balance is ours in the peer's oldest unrevoked commitment at the last Mark, and gain is that Mark's.
+	balance ln.Msat
+	gain    uint64
 }
 
 // TowerMark changes whenever the tower has something new to learn.
 type TowerMark struct {
-	Revoked uint64
-	// Balance is ours in the peer's oldest unrevoked commitment.
-	Balance ln.Msat
-	// Claims is zero unless a settled payment is still in a commitment.
+	// Revoked counts the peer's secrets, and Gain those that it had given when our balance last rose.
+	Revoked, Gain uint64
+	// Claims is zero unless a settled payment has yet to leave the commitments, or to be claimed.
 	Claims    ClaimsMark
 	Shortfall ln.Sat
 	OnChain   bool
+	// Close is the mined one, or zero.
+	Close chainhash.Hash
 }
 
 // ClaimsMark tells one set of claims from another.
@@ -45,6 +54,7 @@ type ClaimsMark struct {
 	local, remote   uint64
 	settled, signed int
 	newest          uint64
+	onOurs          bool
 }
 
 // NeedsTower reports whether the channel has commitments that could yet cost us money.
@@ -55,25 +65,38 @@ func (c Warded) Funded() bool {
 	return c.Opening.Height != 0 || c.isOpen() || c.commits.AckedNumber() > 0
 }
 
-// Mark describes the channel now.
+// Mark describes the channel now. It must follow each Save.
 func (c Warded) Mark() TowerMark {
-	m := TowerMark{Revoked: c.commits.AckedNumber(), Balance: c.commits.AckedBalance(), Shortfall: c.shortfall(), OnChain: c.onChain()}
+	c.tower.gain, c.tower.balance = c.lastGain(), c.commits.AckedBalance()
+	return TowerMark{
+		Revoked: c.commits.AckedNumber(), Gain: c.tower.gain, Claims: c.claimsMark(), Shortfall: c.shortfall(), OnChain: c.onChain(), Close: c.Progress().TxID,
+	}
+}
+
+func (c Warded) lastGain() uint64 {
+	if c.commits.AckedBalance() > c.tower.balance {
+		return c.commits.AckedNumber()
+	}
+	return c.tower.gain
+}
+
+func (c Warded) claimsMark() (m ClaimsMark) {
 	for _, h := range c.commits.HTLCs() {
-		if h.Incoming && h.Preimage != nil && c.HasOutput(h.Amount) {
-			m.Claims.settled, m.Claims.Oldest = m.Claims.settled+1, cmp.Or(m.Claims.Oldest, h.ID+1)
+		if c.unclaimed(h) {
+			m.settled, m.Oldest = m.settled+1, cmp.Or(m.Oldest, h.ID+1)
 		}
 	}
-	if m.Claims.settled == 0 {
+	if m.settled == 0 {
 		return m
 	}
-	m.Claims.local, m.Claims.remote = c.commits.LocalNumber(), c.commits.RemoteNumber()
+	m.local, m.remote, m.onOurs = c.commits.LocalNumber(), c.commits.RemoteNumber(), c.closesOnOurs()
 	for _, f := range c.fundings() {
-		m.Claims.newest = max(m.Claims.newest, f.KeyIndex)
+		m.newest = max(m.newest, f.KeyIndex)
 		if f.Sent {
-			m.Claims.signed++
+			m.signed++
 		}
 		if f.Got {
-			m.Claims.signed++
+			m.signed++
 		}
 	}
 	return m
@@ -108,22 +131,26 @@ func (c Warded) TowerUpdate() *tower.Update {
 }
 
 // SetStanding takes what the client knows of the tower, and reports whether that is news.
-func (c Warded) SetStanding(confirmed bool, trouble string) (changed bool) {
-	changed = c.tower.confirmed != confirmed || c.tower.trouble != trouble
-	c.tower.confirmed, c.tower.trouble, c.unsaved.view = confirmed, trouble, c.unsaved.view || changed
+func (c Warded) SetStanding(sound bool, alarm string) (changed bool) {
+	changed = c.tower.sound != sound || c.tower.alarm != alarm
+	c.tower.sound, c.tower.alarm, c.unsaved.view = sound, alarm, c.unsaved.view || changed
 	return changed
 }
 
-// TakeReport acts on what the tower has seen, and reports whether the channel must be advanced. Nothing in it is taken on trust.
-func (c Warded) TakeReport(report *tower.Report) (changed bool) {
-	c.tower.sighted = nil
+// TakeReport acts on the answer to an Update that said held, and reports whether the channel must be advanced. Nothing in it is taken on trust.
+func (c Warded) TakeReport(held TowerMark, report *tower.Report) (changed bool) {
+	t, status, sighted := &c.tower, c.guardStatus(), c.tower.sighted
+	t.held, t.height, t.since, t.sighted, t.shown = held, report.Height, report.Since, nil, false
 	for _, s := range report.Sightings {
-		ours := slices.ContainsFunc(c.fundings(), func(f *base.FundingOutput) bool { return f.OutPoint == s.Funding })
-		if ours && c.tower.sighted == nil { // Only one commitment can be mined.
-			c.tower.sighted = c.spendsIn(&s)
+		i := slices.IndexFunc(c.fundings(), func(f *base.FundingOutput) bool { return f.OutPoint == s.Funding })
+		if i >= 0 && t.sighted == nil { // Only one commitment can be mined.
+			f := c.fundings()[i]
+			t.sighted, t.shown = c.spendsIn(&s), s.Shown == tower.ScriptMark(bolt3.FundingScript(f.LocalKey, f.RemoteKey))
 		}
 	}
-	return report.Newer != nil && c.takeNewer(report.Newer)
+	changed = c.guardStatus() != status || !maps.Equal(t.sighted, sighted)
+	c.unsaved.view = c.unsaved.view || changed
+	return report.Newer != nil && c.takeNewer(report.Newer) || changed
 }
 
 // spendsIn leaves out any that is older than the channel, whose proof could take every header since the first block.
@@ -153,19 +180,4 @@ func (c Warded) takeNewer(newer *bolt3.Revocations) (changed bool) {
 	}
 	r.frozen.Revocations, r.unsavedFrozen = *newer, true
 	return true
-}
-
-// guardStatus goes by the funding's first commitment. An earlier form has no branch for the tower, and stays valid until a splice locks.
-func (c *Channel) guardStatus() op.GuardStatus {
-	switch {
-	case !c.env.HasTower || !(Warded{c}).NeedsTower():
-		return op.NoTower
-	case c.RemoteTowerCutover == 0:
-		return op.GuardAwaitsPeer
-	case !c.RemoteTowerCutover.Covers(c.Funding.Since):
-		return op.GuardAwaitsSplice
-	case !c.tower.confirmed:
-		return op.GuardAwaitsTower
-	}
-	return op.Guarded
 }

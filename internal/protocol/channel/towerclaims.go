@@ -9,6 +9,7 @@ import (
 
 	"harborlane.example/spliced/internal/base/ln"
 	"harborlane.example/spliced/internal/bolt/bolt3"
+	"harborlane.example/spliced/internal/chain"
 	"harborlane.example/spliced/internal/keeper/tower"
 	"harborlane.example/spliced/internal/money/claim"
 	"harborlane.example/spliced/internal/money/feebump"
@@ -19,9 +20,10 @@ import (
 // A payer that has our preimage can publish a commitment with its HTLC, and take that back after the claim window. So a phone
 // leaves signed claims with its tower. Their fees rise with their relative timelocks, so that the tower cannot begin with the dearest.
 const (
-	// maxRungs is the most versions of one claim, and the last of them is valid after lastRung blocks.
-	maxRungs = 8
-	lastRung = 112
+	// maxRungs is the most versions of one claim. The last of them is valid after lastRung blocks, or lastBlocks before the payer's timeout.
+	maxRungs   = 8
+	lastRung   = 112
+	lastBlocks = 8
 	// claimBytes bounds the first version of a sealed claim and rungBytes each other. boxesBytes bounds their wrapping.
 	claimBytes, rungBytes, boxesBytes = 420, 90, 4096
 )
@@ -29,10 +31,11 @@ const (
 // TowerClaims signs the claims of the settled payments on every commitment that could be mined, the largest first.
 // leftOut counts the payments with a claim that has found no room.
 func (c Warded) TowerClaims(payout []byte) (sealed []tower.SealedClaims, leftOut int) {
-	// Only we can publish our commitment, so until we do its claims get just the room that is left over.
+	// A commitment that only we can publish, or that only a reorg can bring back, gets just the room that is left over.
 	var needed, spare []commitments.Settled
+	closed, onOurs := c.Progress(), c.closesOnOurs()
 	for _, o := range c.commits.SettledOutputs() {
-		if o.Ours && !c.onChain() {
+		if o.Ours && !onOurs || closed.Height != 0 && o.Commitment != closed.TxID || !c.unclaimed(c.commits.Find(true, o.ID)) {
 			spare = append(spare, o)
 		} else {
 			needed = append(needed, o)
@@ -93,13 +96,32 @@ func (c Warded) ladder(o *commitments.Settled, payout []byte, rungs int) (ladder
 		return nil
 	}
 	first := min(most, c.env.Market().Fee(weight))
+	depth, span := c.climbFor(o)
 	for rung, last := 0, (feebump.Bid{}); rung < rungs; rung++ {
 		growth := math.Pow(float64(most)/float64(first), float64(rung)/float64(rungs-1))
 		fee := min(most, ln.Sat(math.Round(float64(first)*growth)))
 		if fee >= last.Outbid(weight) {
-			path.Sequence, last = uint32(bolt3.HTLCSequence+rung*lastRung/(rungs-1)), feebump.Bid{Fee: fee, Weight: weight}
+			path.Sequence, last = bolt3.HTLCSequence, feebump.Bid{Fee: fee, Weight: weight}
+			if rung > 0 {
+				path.Sequence = uint32(depth + rung*span/(rungs-1))
+			}
 			ladder = append(ladder, sweep.Alone(b, spend, payout, fee))
 		}
 	}
 	return ladder
+}
+
+// climbFor returns the commitment's depth from which a claim's fee may rise, and the blocks in which it reaches its highest.
+// On one that is mined already, the timelocks count from now, or the dearest version would be valid at once.
+func (c Warded) climbFor(o *commitments.Settled) (depth, span int) {
+	closed := c.Progress()
+	if closed.TxID != o.Commitment {
+		return bolt3.HTLCSequence, lastRung
+	}
+	timeout := int(o.Terms.Expiry) - int(closed.Height)
+	if o.Terms.Windowed {
+		timeout = max(timeout, bolt3.ClaimWindow)
+	}
+	depth = min(chain.Depth(closed.Height, max(c.env.Height, c.env.Tip)), math.MaxUint16-lastRung)
+	return depth, min(lastRung, max(maxRungs-1, timeout-lastBlocks-depth))
 }

@@ -106,7 +106,7 @@ func (s *session) sendUpdates() (until time.Time) {
 		return group.Sooner(until, at)
 	}
 	switch {
-	case !lingers.IsZero() || !c.commits.CanSign():
+	case !lingers.IsZero() || c.commits.AwaitsRevocation() || !c.commits.CanSign() && !s.movesToTowerKeys():
 	case !c.stranger.reserve(c):
 	case c.env.Signing.Admits(c.signingWork()):
 		s.signNext()

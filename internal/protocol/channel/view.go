@@ -51,7 +51,7 @@ func (c *Channel) View() *op.Channel {
 	if !c.env.Coordinator {
 		v.Reserve = c.Funding.Stake.LocalReserve
 	}
-	v.Alarm, v.Guard = cmp.Or(c.withLosses(v.Alarm), c.tower.trouble), c.guardStatus()
+	v.Alarm, v.Guard = cmp.Or(c.withLosses(v.Alarm), c.towerAlarm()), c.guardStatus()
 	if !v.Unproven && (v.Status == op.ChannelClosing || v.Status == op.ChannelForceClosing) {
 		v.Recovering = c.recovering()
 	}

@@ -19,7 +19,13 @@ func (c *Monitor) Collected(id uint64, height int32) bool {
 	return i < 0 || c.state.HTLCs[i].Preimage != nil && !(&pass{Monitor: c}).closedWith(i)
 }
 
-// Decided is the same for an offered HTLC, which must have come back to us or have been claimed before some block.
+// Claimable reports whether a received HTLC has an unspent output, or may yet get one.
+func (c *Monitor) Claimable(id uint64) bool {
+	_, o := c.htlcAndOutput(false, id)
+	return c.state.Close.Kind == Unspent || o != nil && o.SpentAt == 0
+}
+
+// Decided is as Collected, for an offered HTLC, which must have come back to us or have been claimed before some block.
 // A claim is too late in any block once we have given the HTLC up, and refunded its payer.
 func (c *Monitor) Decided(id uint64, before, height int32) bool {
 	i, o := c.htlcAndOutput(true, id)

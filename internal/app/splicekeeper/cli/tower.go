@@ -17,6 +17,7 @@ import (
 
 	"harborlane.example/spliced/internal/app/config"
 	"harborlane.example/spliced/internal/app/machine"
+	"harborlane.example/spliced/internal/chain"
 	"harborlane.example/spliced/internal/keeper/token"
 	"harborlane.example/spliced/internal/keeper/tower"
 	towerservice "harborlane.example/spliced/internal/keeper/tower/service"
@@ -78,8 +79,13 @@ func (f *towerFlags) serve(ctx context.Context, r *running) (err error) {
 		return err
 	}
 	defer source.Close()
+	tip := source.Tip().Height
+	first, err := source.(*chain.Client).FirstServed(ctx, max(1, tip+1-tower.LookBack), tip+1)
+	if err != nil {
+		return fmt.Errorf("asking the Bitcoin node for its blocks: %w", err)
+	}
 	s, err := towerservice.Open(towerservice.Config{
-		FS: vfs.Default, Dir: filepath.Join(r.dir, embeddedDir), Chain: source, Tokens: r.tokens, Raise: r.raiseTowerEvent, Log: r.log,
+		FS: vfs.Default, Dir: filepath.Join(r.dir, embeddedDir), Chain: source, First: first, Tokens: r.tokens, Raise: r.raiseTowerEvent, Log: r.log,
 	})
 	if err != nil {
 		return err

@@ -44,7 +44,7 @@ func (s *State) OnlyProofsWait(peers bool) bool {
 // No stored state depends on them, so the channel need not wait.
 type Place func(i, n int, funding chainhash.Hash, htlcs []curve.Signature) (commit *curve.Signature)
 
-// SignNext puts all waiting updates into the peer's next commitment, and signs that as SignLatest does. It needs CanSign.
+// SignNext puts all waiting updates into the peer's next commitment, and signs that as SignLatest does. No revocation may be outstanding.
 func (s *State) SignNext(place Place) {
 	s.latest = commitment{number: s.acked.number + 1, cut: s.nextSigned()}
 	s.signedIDs.own, s.revokedLast = s.nextIDs.own, false
