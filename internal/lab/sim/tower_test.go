@@ -2,6 +2,7 @@ package sim
 
 import (
 	"runtime"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -14,14 +15,18 @@ func TestATowerPunishesForPhonesThatAreOffForGood(t *testing.T) {
 		seeds, want = 1, nil
 	}
 	reached := map[string]int{}
-	RunMany(t.Context(), 1, seeds, runtime.GOMAXPROCS(0), Options{Corner: "towers"}, func(r Result) {
-		if r.Err != nil {
-			t.Errorf("splicelab sim --corner towers --seed %d --trace: %v", r.Seed, r.Err)
-		}
-		for name, n := range r.Counts {
-			reached[name] += n
-		}
-	})
+	// Few channels outlive a storm, so it may take further seeds to reach each theft.
+	missed := func(name string) bool { return reached[name] == 0 }
+	for first := uint64(1); first == 1 || first < 5*seeds && slices.ContainsFunc(want, missed); first += seeds {
+		RunMany(t.Context(), first, seeds, runtime.GOMAXPROCS(0), Options{Corner: "towers"}, func(r Result) {
+			if r.Err != nil {
+				t.Errorf("splicelab sim --corner towers --seed %d --trace: %v", r.Seed, r.Err)
+			}
+			for name, n := range r.Counts {
+				reached[name] += n
+			}
+		})
+	}
 	for _, name := range want {
 		require.Positive(t, reached[name], name)
 	}
