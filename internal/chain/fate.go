@@ -36,10 +36,10 @@ func (f *Fate) Apply(b *Block, id chainhash.Hash, tx *wire.MsgTx) (changed bool)
 	if f.ConflictAt >= b.Height {
 		f.ConflictAt = 0
 	}
-	if *f == (Fate{}) && b.Inputs() > 0 {
-		if b.Tx(id) != nil {
-			f.ConfirmedAt = b.Height
-		} else if b.spendsAny(tx) {
+	if f.ConfirmedAt == 0 && b.Inputs() > 0 {
+		if b.Tx(id) != nil { // which disproves any conflict
+			*f = Fate{ConfirmedAt: b.Height}
+		} else if f.ConflictAt == 0 && b.spendsAny(tx) {
 			f.ConflictAt = b.Height
 		}
 	}

@@ -68,6 +68,9 @@ func (s *inputChecker) start(r *service.Registry) {
 		if c := s.table.Use(e.channel); c != nil {
 			c.Splicer.InputsChecked(e.id, e.outputs)
 		}
+		if s.shared.Txs.Revised() {
+			s.touchCandidates()
+		}
 	})
 	service.OnEvent(r, func(e *mempoolChecked) {
 		if c := s.table.Use(e.channel); c != nil {
@@ -79,6 +82,14 @@ func (s *inputChecker) start(r *service.Registry) {
 	if s.light() {
 		service.OnMessage(r, s.takeScripts)
 		r.OnStep(service.Finish, s.giveUp)
+	}
+}
+
+func (s *inputChecker) touchCandidates() {
+	for _, e := range s.table.Active() {
+		if e.Splicer.CandidateCount() > 0 {
+			s.table.Touch(e)
+		}
 	}
 }
 

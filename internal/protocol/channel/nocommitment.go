@@ -27,5 +27,5 @@ func (c *Channel) failWithoutCommitment() {
 func (c *Channel) onlyPeerCanClose() bool {
 	kind := c.Progress().Kind
 	wentBack := c.Guard.RolledBack() || len(c.Splicer.Forgotten) > 0
-	return kind == onchain.Lost || c.lacksCommitment() || kind == onchain.Unspent && wentBack && c.Guard.Withholds() && !c.Guard.Proved
+	return kind == onchain.Lost || c.lacksCommitment() || c.Splicer.AwaitsSignature() || kind == onchain.Unspent && wentBack && c.Guard.Withholds() && !c.Guard.Proved
 }

@@ -97,6 +97,9 @@ func (s *session) sendUpdates() (until time.Time) {
 	}
 	if !cutting && !c.pause.Paused() {
 		until = c.rates.UpdateFee()
+		if c.Splicer.AwaitsSignature() {
+			c.rates.RepeatFee()
+		}
 	}
 	if c.RegretsStaying() {
 		c.pacer.EndStay()

@@ -1,7 +1,6 @@
 package base
 
 import (
-	"cmp"
 	"fmt"
 
 	"github.com/btcsuite/btcd/chainhash/v2"
@@ -25,6 +24,8 @@ type TxWatcher struct {
 	kept int
 	// height is that of the last block since it was loaded.
 	height int32
+	// revised says that a look-up has decided something since the last call of Revised.
+	revised bool
 }
 
 type watched struct {
@@ -32,10 +33,11 @@ type watched struct {
 	tx     *wire.MsgTx
 	hasher *bolt3.Hasher
 	fate   chain.Fate
-	// checked says that its inputs have been looked up, since the last reorg. If another transaction had spent
-	// one, beatenBy is a height by which we will have read that block, or have missed it.
-	checked  bool
-	beatenBy int32
+	// viable says that a look-up has found all its inputs, since the last reorg. missingAt is the first block that was seen to lack one.
+	viable    bool
+	missingAt int32
+	// doubted says that its conflict has come from the store, and has not been checked since. 0.6.0 stored some that no block had shown.
+	doubted bool
 	// askedAt is the height of the last look-up, which may have told nothing.
 	askedAt int32
 }
@@ -56,6 +58,7 @@ func LoadTxWatcher(store group.Store) *TxWatcher {
 	for _, w := range t.order {
 		if data := store.Get(watchKey(keyspace.WatchedFates, w.id)); data != nil {
 			w.fate = *codec.Stored[chain.Fate](data)
+			w.doubted = w.fate.ConflictAt != 0
 		}
 	}
 	return t
@@ -107,18 +110,19 @@ func (t *TxWatcher) Connect(b *chain.Block) (changed bool) {
 	t.height = b.Height
 	for _, w := range t.order {
 		if reorg {
-			w.checked, w.beatenBy, w.askedAt = false, 0, 0
+			w.viable, w.missingAt, w.askedAt = false, 0, 0
 		}
-		news := w.fate.Apply(b, w.id, w.tx)
-		if w.fate == (chain.Fate{}) && w.beatenBy != 0 && b.Height >= w.beatenBy {
-			w.fate.ConflictAt, news = b.Height, true
-		}
-		if news {
-			t.store.Put(watchKey(keyspace.WatchedFates, w.id), codec.Marshal(w.fate))
+		if w.fate.Apply(b, w.id, w.tx) {
+			t.save(w)
 			changed = true
 		}
 	}
 	return changed
+}
+
+func (t *TxWatcher) save(w *watched) {
+	w.doubted = false
+	t.store.Put(watchKey(keyspace.WatchedFates, w.id), codec.Marshal(w.fate))
 }
 
 // Cluttered reports whether a Sweep should not wait for the next block. Aborted negotiations cost a
@@ -143,20 +147,4 @@ func (t *TxWatcher) Sweep(mark func(keep func(chainhash.Hash))) {
 		}
 	}
 	t.kept = len(t.order)
-}
-
-// NeedsLookUp reports whether an input of the transaction may have been spent before it was watched.
-func (t *TxWatcher) NeedsLookUp(id chainhash.Hash, height int32) bool {
-	w := t.txs[id]
-	return !w.checked && w.askedAt != height && w.fate == chain.Fate{}
-}
-
-// LookingUp notes that the chain server is being asked about its inputs, so that no other channel asks in this block.
-func (t *TxWatcher) LookingUp(id chainhash.Hash, height int32) { t.txs[id].askedAt = height }
-
-// LookedUp takes the answer. If an input was spent, beatenBy is a height by which we will have read that block.
-func (t *TxWatcher) LookedUp(id chainhash.Hash, beatenBy int32) {
-	if w := t.txs[id]; w != nil && w.askedAt != 0 {
-		w.checked, w.beatenBy = true, cmp.Or(beatenBy, w.beatenBy)
-	}
 }

@@ -85,6 +85,9 @@ func (s *State) AcceptFirst(f *Funding, sigs bolt3.Sigs) error {
 // Waive stops requiring the peer's signatures on a candidate that can no longer confirm. It is not stored.
 func (s *State) Waive(f *Funding) { f.waived = true }
 
+// Require undoes Waive.
+func (s *State) Require(f *Funding) { f.waived = false }
+
 // Drop forgets a candidate, or a funding that Lock has replaced, and the peer's signatures on it.
 func (s *State) Drop(f *Funding) {
 	s.candidates = slices.DeleteFunc(s.candidates, func(other *Funding) bool { return other == f })

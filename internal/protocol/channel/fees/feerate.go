@@ -282,6 +282,14 @@ func (r *Rates) UpdateFee() (until time.Time) {
 	return until
 }
 
+// RepeatFee has the peer sign a new commitment that changes nothing, if we may send update_fee.
+func (r *Rates) RepeatFee() {
+	if rate := r.commits.Rate(); r.setsFee() {
+		r.commits.SetRate(rate)
+		r.host.Conn().Send(&lnwire.UpdateFee{On: r.host.On(), FeeRate: rate})
+	}
+}
+
 // ReceiveFee takes update_fee. repeating says that the peer may have signed it before this connection.
 func (r *Rates) ReceiveFee(m *lnwire.UpdateFee, repeating bool) error {
 	before, most := r.commits.NewestRate(), MaxCommitRateOf(r.node, r.host.Conn().Init)

@@ -118,7 +118,7 @@ func (r *rivals[K]) beaten(k K) bool {
 func (r *rivals[K]) announceLock() bool {
 	sp := r.sp
 	for _, k := range r.Candidates {
-		if k.base().confirmed(sp.node) {
+		if k.base().confirmed(sp.node) && !sp.lacksSignature(k.base()) {
 			r.Lock.Sent = k.base().OutPoint.Hash
 		}
 	}
@@ -205,6 +205,9 @@ func (k *Candidate) conflicted(node *base.Node) bool { return node.Final(k.fate(
 // adopt makes a candidate the funding, and ends the requests that it carries out.
 func (sp *Splicer) adopt(k *Candidate) {
 	k.ConfirmedAt = k.fate(sp.node).ConfirmedAt
+	if r := sp.pushOf(k.Push.Hash); r != nil && k.Request == 0 && r.Push == k.Push { // It was let go while k was taken for dead.
+		k.Request = r.ID
+	}
 	sp.host.Raise((*events.Resized)(sp.Resized(k)))
 	for r := range sp.unfinished {
 		if r.ID == k.Request {

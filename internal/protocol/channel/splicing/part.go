@@ -225,7 +225,7 @@ func (p *part) closedOn(funding chainhash.Hash) {
 func (p *part) announceDeaths() {
 	sp := p.sp
 	for _, k := range p.Candidates {
-		if !k.Dead.Has(base.ByUs) && k.conflicted(sp.node) {
+		if !k.Dead.Has(base.ByUs) && k.conflicted(sp.node) && !k.doubted(sp.node) {
 			k.Dead |= base.ByUs
 			sp.commits.Waive(&k.Funding)
 			sp.send(&lnwire.CandidateDead{On: sp.host.On(), TxID: k.OutPoint.Hash})
@@ -246,7 +246,7 @@ func (p *part) receiveDeath(id chainhash.Hash) {
 
 // bury drops the candidates that both sides have announced dead.
 func (p *part) bury() {
-	dead := func(k *settlementCandidate) bool { return k.Dead == base.ByBoth }
+	dead := func(k *settlementCandidate) bool { return k.Dead == base.ByBoth && !k.doubted(p.sp.node) }
 	if p.attempting() && dead(p.attempt) {
 		p.abortAttempt(errors.New("the transaction can no longer confirm"))
 	}

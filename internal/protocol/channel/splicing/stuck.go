@@ -12,6 +12,9 @@ func (sp *Splicer) Stuck() string {
 	if sp.host.LacksCommitment() {
 		return NoCommitment
 	}
+	if sp.AwaitsSignature() {
+		return awaitedSignature
+	}
 	if !sp.host.Condition().Active || sp.splice.candidateCount() == 0 {
 		return ""
 	}
