@@ -28,6 +28,11 @@ func (r *Receiving) Covers(amount ln.Msat) bool {
 	return amount >= r.MinAmount && (r.MaxAmount == 0 || amount <= r.MaxAmount)
 }
 
+// Buys reports whether it lets a payment buy room from that hub.
+func (r *Receiving) Buys(hub ln.NodeID, amount ln.Msat) bool {
+	return r.Names(hub) && r.FeeLimit > 0 && r.Covers(amount)
+}
+
 // LimitFor is the most that the hub may keep of a payment.
 func (r *Receiving) LimitFor(amount ln.Msat) ln.Msat {
 	switch {

@@ -6,6 +6,7 @@ import (
 	"harborlane.example/spliced/internal/base/codec"
 	"harborlane.example/spliced/internal/base/ln"
 	"harborlane.example/spliced/internal/bolt/lnwire"
+	"harborlane.example/spliced/internal/bolt/lsps"
 	"harborlane.example/spliced/internal/bolt/onion"
 	"harborlane.example/spliced/internal/contract/htlc"
 	"harborlane.example/spliced/internal/contract/keyspace"
@@ -58,7 +59,7 @@ func (reg *Registry) checkArrival(from ln.NodeID, m *lnwire.ArrivalOffer) (answe
 		return p.Total != s.Parts[0].Total || !inv.accepts(p, reg.shard.BlocksLeft(p.Expiry))
 	}
 	switch {
-	case inv == nil || !inv.orderedFrom(from) || terms.Fee > reg.mayKeep(inv, terms.Total) || slices.ContainsFunc(s.Parts, unfit):
+	case inv == nil || !reg.trusts(inv, from, terms.Total) || terms.Fee > reg.mayKeep(inv, terms.Total) || slices.ContainsFunc(s.Parts, unfit):
 		for _, p := range s.Parts {
 			answer.Failures = append(answer.Failures, onion.Fail(p.From.Secret, p.rejection()))
 		}
@@ -72,11 +73,16 @@ func (reg *Registry) checkArrival(from ln.NodeID, m *lnwire.ArrivalOffer) (answe
 		for _, i := range rivals {
 			answer.Failures[i] = onion.Fail(s.Parts[i].From.Secret, s.Parts[i].timeout())
 		}
+	case m.Via != ln.ChannelID{} && (m.Push > m.Added || m.Push > mostPushed(stated, terms.Total)):
+		// A push is only the hub's word until it locks. An honest hub opens a channel instead.
 	case s.complete():
 		paid = inv
 	}
 	return answer, paid, terms
 }
+
+// mostPushed is what a payment's parts state, with the little that a payer may add, rounded up. As with HTLCs, it is at most twice the total.
+func mostPushed(stated, total ln.Msat) ln.Sat { return lsps.RoundUp(min(stated+stated/100, 2*total)) }
 
 func (reg *Registry) cannotJudge(hash ln.Hash) bool {
 	inv := reg.invoice(hash)

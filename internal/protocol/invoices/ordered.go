@@ -30,8 +30,9 @@ var errAwaited = op.Errorf(op.Unavailable, "the hub is opening a channel for a p
 // judge. If we would, the invoice can neither expire nor be cancelled until then, so that the channel is paid for.
 func (reg *Registry) VetOpening(from ln.NodeID, m *lnwire.ArrivalOffer, until time.Time) *lnwire.ArrivalAnswer {
 	answer, inv, terms := reg.checkArrival(from, m)
-	// Only a payment that came before the expiry extends an invoice, or a seller could keep it open for good.
-	if inv != nil && !reg.hasPassed(inv.Expires) {
+	// Only a payment that came before the expiry, and while the policy allowed it, extends an invoice. Otherwise a seller
+	// could keep it open, or keep its consent, for good.
+	if inv != nil && !reg.hasPassed(inv.Expires) && reg.consents(inv, from, terms.Total) {
 		// The offer's push is in whole satoshis, and the HTLCs that follow it are not.
 		inv.Agreed = agreement{Total: terms.Total, Fee: min(terms.Fee+999, reg.mayKeep(inv, terms.Total))}
 		reg.setAwaited(inv, until)

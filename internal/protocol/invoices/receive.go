@@ -158,7 +158,7 @@ func (reg *Registry) receive(p *part, terms partTerms) {
 		reg.shard.Fail(p.From, p.rejection())
 		return
 	}
-	if terms.Seller != nil && !inv.orderedFrom(*terms.Seller) { // It may yet be paid another way.
+	if terms.Seller != nil && !reg.trustsChannel(inv, *terms.Seller, p.Total) { // It may yet be paid another way.
 		reg.shard.Fail(p.From, onion.Failure{Code: onion.TemporaryNodeFailure})
 		return
 	}

@@ -32,6 +32,22 @@ func (reg *Registry) SetReceiving(policy op.Receiving) {
 // agreement is a fee that a payee has agreed to, for a payment of at least that total.
 type agreement struct{ Total, Fee ln.Msat }
 
+// trusts reports whether an invoice now trusts a peer with a payment of that total: to splice it in, or to pay it over a channel
+// that is not confirmed. Consent by the policy ends with the policy, except for a payment for which the seller is funding a channel.
+func (reg *Registry) trusts(inv *invoice, peer ln.NodeID, total ln.Msat) bool {
+	return reg.consents(inv, peer, total) || inv.orderedFrom(peer) && reg.awaits(inv) && total == inv.Agreed.Total
+}
+
+// consents is trusts without that exception.
+func (reg *Registry) consents(inv *invoice, peer ln.NodeID, total ln.Msat) bool {
+	return inv.orderedFrom(peer) && (!inv.ByPolicy || reg.Receiving().Buys(peer, total))
+}
+
+// trustsChannel is trusts for an HTLC. A payment below the policy's range buys no room, but may use what another has bought.
+func (reg *Registry) trustsChannel(inv *invoice, peer ln.NodeID, total ln.Msat) bool {
+	return reg.trusts(inv, peer, total) || reg.consents(inv, peer, max(total, reg.Receiving().MinAmount))
+}
+
 // mayKeep is the most that an invoice's seller may keep of a payment. A fee for which the seller is funding a channel
 // holds whatever has become of the policy.
 func (reg *Registry) mayKeep(inv *invoice, total ln.Msat) (limit ln.Msat) {
@@ -67,7 +83,7 @@ func (reg *Registry) JudgePrice(from ln.NodeID, m *lnwire.PriceOffer) *lnwire.Pr
 		return answer
 	}
 	quote := lsps.Quote{MinFee: lsps.Amount(m.MinFee), FeePPM: m.FeePPM, MaxPayment: lsps.Amount(ln.MaxMoney.Msat())}
-	if fee, refusal := quote.Fee(p.Total); refusal != nil || !inv.orderedFrom(from) || fee > reg.mayKeep(inv, p.Total) {
+	if fee, refusal := quote.Fee(p.Total); refusal != nil || !reg.trusts(inv, from, p.Total) || fee > reg.mayKeep(inv, p.Total) {
 		return answer
 	}
 	answer.Total = p.Total

@@ -155,7 +155,7 @@ func (s *acceptor) judge(o offerFrom) {
 	}
 	channels := s.peers.ChannelsOf(o.peer)
 	i := slices.IndexFunc(channels, func(e *channel.Channel) bool { return e.Named(o.Via) })
-	if i < 0 || s.shared.Accept.CheckSize(channels[i].Funding.Capacity+o.Added, o.Added) != nil {
+	if i < 0 || s.shared.Accept.CheckSize(channels[i].Funding.Capacity+o.Added, o.Added) != nil || s.promised()+o.Push > ln.MaxMoney {
 		send(s.peers, o.peer, &lnwire.ArrivalAnswer{ArrivalID: o.ArrivalID})
 		return
 	}
@@ -175,6 +175,17 @@ func (s *acceptor) judge(o offerFrom) {
 		s.accepted = append(s.accepted, a)
 		s.env.Put(a.key(), codec.Marshal(a))
 	}
+}
+
+// promised adds up the pushes that we have accepted and not got. A hub that has seen an invoice with no amount can name any.
+func (s *acceptor) promised() (sum ln.Sat) {
+	for _, a := range s.accepted {
+		if !a.Note.IsReceipt() {
+			lacks, _ := s.invoices.Lacks(a.Hash)
+			sum += lacks.Sat()
+		}
+	}
+	return sum
 }
 
 func (s *acceptor) sendAcceptances() (due time.Time) {
