@@ -19,6 +19,9 @@ import (
 func (c *onChain) sweeps() {
 	claimedBy, closedBy := map[chainhash.Hash]*account{}, map[chainhash.Hash]*account{}
 	for _, a := range c.accounts {
+		if !a.Opener && !a.Funded && !recovered(a) { // 0.6.0 took any spend of the outpoint that its peer named for its close.
+			continue
+		}
 		for _, id := range a.Claimed {
 			claimedBy[id] = a
 		}

@@ -24,6 +24,10 @@ const (
 )
 
 // Debts, fundings and settlements.
+const (
+	// RefutedFundings stores that the chain has ruled out the funding of a channel that was taken on trust.
+	RefutedFundings Feature = 10
+)
 
 // Keys and restores.
 const (

@@ -19,6 +19,7 @@ type Ring struct {
 	nodeKey curve.Scalar
 	nodeID  ln.NodeID
 	wallet  func() *account
+	pool    func() map[curve.Point]bool
 }
 
 // NewRing returns the ring of a raw seed, which is also its wallet's BIP 32 seed. Its coin type is 0.
@@ -26,6 +27,7 @@ func NewRing(seed Seed) *Ring { return newRing(seed, seed[:], 0) }
 
 func newRing(seed Seed, walletSeed []byte, coinType uint32) *Ring {
 	r := &Ring{seed: seed, wallet: sync.OnceValue(func() *account { return newAccount(walletSeed, coinType) })}
+	r.pool = sync.OnceValue(r.derivePool)
 	r.nodeKey = r.Secret("node")
 	r.nodeID = curve.Public(r.nodeKey)
 	return r

@@ -44,8 +44,10 @@ func (s *repayments) archivePushes(e *entry) {
 // takeLateNote enters the debt of a note whose channel is archived, and reports whether that was news.
 func (s *repayments) takeLateNote(peer ln.NodeID, hash ln.Hash, n *lnwire.DebtNote) bool {
 	key, row := s.archivedPushesOf(peer)
+	// 0.6.0 also archived channels that had another's id. So a seal that names no peer counts only once records are known to be lost.
+	by := splicing.Bearer{Peer: peer, OwnsID: s.trust.Epoch() != 0}
 	for _, archive := range row.Channels {
-		if push := archive.Redeem(s.shared.Ring, hash, n); push != nil {
+		if push := archive.Redeem(s.shared.Ring, by, hash, n); push != nil {
 			s.env.Put(key, codec.Marshal(row))
 			d := s.pushDebt(peer, push)
 			d.Restored = true // Only a lost state can have sealed the note.

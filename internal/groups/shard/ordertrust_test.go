@@ -137,11 +137,14 @@ func TestAPaymentThatIsHeldPastTheFundingsTimeIsNotSettled(t *testing.T) {
 func TestAFundingWithoutTheChannelsOutputEndsItAndItsHeldPayments(t *testing.T) {
 	for _, index := range []uint32{1, 50} {
 		m := newMarket(t)
-		m.succeeds(m.invoice(firstAmount))
+		first := m.invoice(firstAmount)
+		m.succeeds(first)
 		held := m.holdsOnTrust()
 		m.phone.Tamper(func(c *channel.Channel) { c.Funding.OutPoint.Index = index })
 		m.Mine(1)
-		require.Equal(t, op.ChannelForceClosing, m.phone.Channels()[0].Status)
+		require.Equal(t, op.ChannelClosed, m.phone.Channels()[0].Status)
+		require.Contains(t, m.phone.Channels()[0].Alarm, "have been lost")
+		require.Equal(t, op.InvoiceUnknown, m.status(first.Hash))
 		require.Equal(t, op.InvoiceCancelled, rig.Ask[op.Invoice](m.phone, &op.GetInvoice{Hash: held.Hash()}).Status)
 	}
 }

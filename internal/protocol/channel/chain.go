@@ -28,7 +28,7 @@ func (c *Channel) Block(b *chain.Block) (touched bool) {
 	if c.Opening.ZeroConf != nil {
 		c.Opening.followZeroConf()
 	}
-	if c.offChain() && !c.Opening.Unfunded() && c.spentIn(b) {
+	if c.offChain() && !c.Opening.onlyNamed() && c.spentIn(b) {
 		c.freeze()
 	}
 	switch p := c.phase.(type) {

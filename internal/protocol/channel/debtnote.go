@@ -5,24 +5,18 @@ import (
 
 	"harborlane.example/spliced/internal/base/ln"
 	"harborlane.example/spliced/internal/bolt/lnwire"
-	"harborlane.example/spliced/internal/money/recovery"
 	"harborlane.example/spliced/internal/protocol/channel/splicing"
 )
 
 // HasForgottenPush reports whether a debt note was sealed by a later state of this channel.
 func HasForgottenPush(c *Channel, hash ln.Hash, n *lnwire.DebtNote) bool {
-	return ownsItsID(c) && c.Stored() && c.Splicer.HasForgotten(hash, n)
-}
-
-// ownsItsID matters because a seal names its channel by id, and a peer can give an old channel's id to one that it never funds.
-func ownsItsID(c *Channel) bool {
-	return c.Opener || c.Opening.Height != 0 || c.Guard.Freshness() == recovery.Stale
+	return c.Stored() && c.ownsItsID() && c.Splicer.HasForgotten(hash, n)
 }
 
 // ArchivePushes returns what checks the notes of a channel that has ended. It is nil unless a final close has spent a funding.
 func ArchivePushes(c *Channel) *splicing.PushArchive {
 	r := c.resolver()
-	if r == nil || !ownsItsID(c) {
+	if r == nil || !c.ownsItsID() {
 		return nil
 	}
 	if spent := r.monitor.ClosedFunding(c.env.Height); spent != (chainhash.Hash{}) {

@@ -173,12 +173,12 @@ func (c *Channel) noteStart() recovery.Fork {
 }
 
 // provedOld takes only what a peer cannot bring about on a current disk. A close that lacks HTLCs is not that,
-// nor the spend of a funding that was never seen to need our signature.
+// nor the spend of a funding that was never seen to need our signature, or that needs no other.
 func (r *resolver) provedOld() bool {
 	c := r.c
 	cl, kind := &c.Closing, r.Progress.Kind
 	unrecorded := kind == onchain.Unknown || kind == onchain.Lost || kind == onchain.Mutual && cl.RemoteScript == nil
-	return c.Guard.Proved || unrecorded && c.Opening.Height != 0
+	return c.Guard.Proved || unrecorded && c.Opening.Height != 0 && !c.bothEndsOurs()
 }
 
 // noteLostClose finds a cooperative close that only a later state can have signed. An HTLC alone is no sign of that,

@@ -81,6 +81,9 @@ func (c *Channel) stopIfClosing(txs []*wire.MsgTx) {
 	interrupted := c.Guard.Interrupted()
 	c.Guard.MempoolChecked()
 	for _, tx := range txs {
+		if !c.Opening.mayClose(tx) {
+			continue
+		}
 		id := tx.TxHash()
 		known := slices.ContainsFunc(c.fundings(), func(f *base.FundingOutput) bool { return f.OutPoint.Hash == id })
 		if _, isCommitment := bolt3.ObscuredNumber(tx); isCommitment {
@@ -139,7 +142,7 @@ func (r *resolver) startMonitor(saved []byte) {
 	r.monitor = onchain.New(onchain.Config{
 		Ring: env.Ring, Curve: env.Curve, Tip: func() int32 { return max(env.Height, env.Tip) }, Past: r.past, Limits: r.c.limits,
 		LostForwards: env.LostForwards, Timeouts: env.Timeouts, Collections: env.Collections, Matching: &env.Matching,
-		MayFail: func() bool { return r.c.takeTurn(1) },
+		MayFail: func() bool { return r.c.takeTurn(1) }, OnlyNamed: r.c.Opening.onlyNamed,
 	}, r.frozen, saved)
 }
 

@@ -119,8 +119,8 @@ func (o *opening) takeTerms(t lnwire.ChannelTerms, k lnwire.ChannelKeys) error {
 		return fmt.Errorf("to_self_delay must be at most %d", maxSelfDelay)
 	case t.MaxAcceptedHTLCs == 0 || t.MaxAcceptedHTLCs > fees.MaxHTLCs:
 		return fmt.Errorf("max_accepted_htlcs must be from 1 to %d", fees.MaxHTLCs)
-	case k.PaymentBasepoint == c.Local.Payment || k.DelayedBasepoint == c.Local.Delayed:
-		// The outputs of the two balances are how the chain shows whose commitment it holds.
+	case k.PaymentBasepoint == c.Local.Payment || c.env.isOwnKey(k.PaymentBasepoint) || k.DelayedBasepoint == c.Local.Delayed:
+		// The outputs of the two balances are how the chain shows whose commitment it holds. See also isOwnKey.
 		return errors.New("a basepoint is our own")
 	}
 	for _, p := range []curve.Point{k.FundingKey, k.RevocationBasepoint, k.PaymentBasepoint, k.DelayedBasepoint, k.HTLCBasepoint} {
@@ -383,7 +383,7 @@ func (o *opening) findFunding(b *chain.Block) {
 		if o.ShortID != before && before != 0 {
 			o.noteFundingMoved()
 		}
-	} else if tx != nil && o.Unconfirmed() {
+	} else if o.Unconfirmed() && (tx != nil || o.spentWithoutUs(b)) {
 		o.refuseFunding()
 		return
 	}

@@ -11,6 +11,7 @@ import (
 	"harborlane.example/spliced/internal/contract/group/grouptest"
 	"harborlane.example/spliced/internal/contract/op"
 	"harborlane.example/spliced/internal/crypto/curve"
+	"harborlane.example/spliced/internal/lab/impostor"
 	"harborlane.example/spliced/internal/lab/rig"
 )
 
@@ -137,7 +138,7 @@ func TestHazard41WrongFundingOutput(t *testing.T) {
 			orderOpen(w, a, b, 0)
 			w.Run()
 			open := rig.Last[*lnwire.OpenChannel](x.From(a))
-			ours := newOpener(open)
+			open.FundingKey = impostor.FundingKey()
 			open.ID[0]++
 			x.From(a).Inject(open)
 			w.Run()
@@ -146,7 +147,7 @@ func TestHazard41WrongFundingOutput(t *testing.T) {
 			out := wire.NewTxOut(int64(open.Funding), bolt3.FundingOutput(open.FundingKey, accept.FundingKey))
 			spoil(out)
 			at, _ := w.Chain.Fund(out)
-			x.From(a).Inject(ours.created(open, accept, at[0]))
+			x.From(a).Inject(impostor.Created(open, accept, at[0]))
 			w.Run()
 			rig.Last[*lnwire.FundingSigned](x.From(b))
 			x.From(a).Inject(&lnwire.ChannelReady{On: lnwire.On{ID: ln.NewChannelID(at[0])}, NextPoint: open.FirstPoint})
@@ -154,31 +155,6 @@ func TestHazard41WrongFundingOutput(t *testing.T) {
 			rig.Equal(w, "usable", b.Channels()[0].Status == op.ChannelOpen, name == "right")
 		})
 	}
-}
-
-// opener is a funding key with which a test opens a channel by hand.
-type opener curve.Scalar
-
-func newOpener(open *lnwire.OpenChannel) opener {
-	secret := curve.Scalar{31: 7}
-	open.FundingKey = curve.Public(secret)
-	return opener(secret)
-}
-
-func (o opener) created(open *lnwire.OpenChannel, accept *lnwire.AcceptChannel, at wire.OutPoint) *lnwire.FundingCreated {
-	party := func(k lnwire.ChannelKeys, dust ln.Sat, delay uint16) *bolt3.Party {
-		return &bolt3.Party{DustLimit: dust, Delay: delay, Basepoints: bolt3.Basepoints{
-			Revocation: k.RevocationBasepoint, Payment: k.PaymentBasepoint, Delayed: k.DelayedBasepoint, HTLC: k.HTLCBasepoint,
-		}}
-	}
-	b := curve.NewBatch()
-	sigs := bolt3.NewTemplate(b, bolt3.Spec{
-		Owner: party(accept.ChannelKeys, accept.DustLimit, open.ToSelfDelay), Other: party(open.ChannelKeys, open.DustLimit, accept.ToSelfDelay),
-		Point: accept.FirstPoint, FeeRate: open.FeeRate,
-	}).Sign(b, []bolt3.Funding{{
-		OutPoint: at, Capacity: open.Funding, OwnerKey: accept.FundingKey, OtherKey: open.FundingKey, ToOther: open.Funding.Msat(),
-	}}, []curve.Scalar{curve.Scalar(o)}, curve.Scalar(o))
-	return &lnwire.FundingCreated{On: open.On, TxID: at.Hash, Index: uint16(at.Index), Signature: sigs[0].Commit}
 }
 
 func TestHazard41AnOutputFundsOneChannel(t *testing.T) {

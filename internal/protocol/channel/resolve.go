@@ -300,6 +300,9 @@ func (r *resolver) noteProgress(s onchain.Status) {
 		r.noteExpected()
 		c.raise(&events.Spent{Kind: s.Kind, TxID: s.TxID})
 	}
+	if before.Height != 0 && s.Height == 0 && c.Opening.onlyNamed() { // That was no close of this channel.
+		cl.TxID, cl.Forced, r.Closures, r.Expected, before.Settled = chainhash.Hash{}, true, nil, nil, false
+	}
 	if c.Opening.void() {
 		cl.TxID = chainhash.Hash{}
 		if s.Settled && !before.Settled {
@@ -308,7 +311,9 @@ func (r *resolver) noteProgress(s onchain.Status) {
 	}
 	if s.Final {
 		c.Splicer.Closed(s.Funding.Hash, s.Kind == onchain.Lost)
-		c.Splicer.HandOverForgotten(r.monitor.ClosedFunding(c.env.Height))
+		if len(c.Splicer.Forgotten) > 0 && c.ownsItsID() { // 0.6.0 took notes on channels that do not
+			c.Splicer.HandOverForgotten(r.monitor.ClosedFunding(c.env.Height))
+		}
 		r.reverseUnbacked()
 	}
 	r.noteClosure()
@@ -356,6 +361,8 @@ func (c *Channel) alarm() string {
 	switch {
 	case c.fundingReorged() && !c.spent():
 		return "a deep reorg has undone the funding transaction; no payments until it confirms again"
+	case c.offChain() && c.bothEndsOurs():
+		return bothEndsAlarm
 	case c.Closing.Reason == movedFunding && c.offChain():
 		return movedFunding
 	case c.Opening.fundingOverdue():

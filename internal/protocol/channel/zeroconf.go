@@ -3,6 +3,7 @@ package channel
 import (
 	"slices"
 
+	"harborlane.example/spliced/internal/base/format"
 	"harborlane.example/spliced/internal/base/ln"
 	"harborlane.example/spliced/internal/bolt/lsps"
 	"harborlane.example/spliced/internal/chain"
@@ -37,6 +38,8 @@ type zeroConf struct {
 	Beaten bool `cbor:"5,keyasint,omitzero"`
 	// Bought has no use. Rows of format 8 have it, and decoding is strict.
 	Bought bool `cbor:"6,keyasint,omitzero"`
+	// Refuted says that a block has shown the outpoint that the opener named to be no funding of this channel.
+	Refuted bool `cbor:"7,keyasint,omitzero"`
 }
 
 // Unconfirmed reports whether the channel rests on the opener's word that its funding will be mined.
@@ -175,7 +178,14 @@ func (o *opening) LoseFunding(reason string) {
 	c.Closing.Reason = reason + ", so the peer is still owed its balance, which a new channel will bring"
 }
 
-// refuseFunding ends a channel whose funding has been mined without its output. Nothing that it holds can be claimed.
+// spentWithoutUs reports whether a block spends the named outpoint with no key of ours. A light phone cannot check a witness.
+func (o *opening) spentWithoutUs(b *chain.Block) bool {
+	tx := b.Spender(o.c.Funding.OutPoint)
+	return tx != nil && b.Filter == nil && !o.mayClose(tx.MsgTx)
+}
+
+// refuseFunding ends a channel whose outpoint has another script or amount. No reorg changes that, since a txid covers both.
+// Nothing that it holds can be claimed.
 func (o *opening) refuseFunding() {
 	const reason = "the funding transaction does not have the channel's output"
 	c := o.c
@@ -183,6 +193,7 @@ func (o *opening) refuseFunding() {
 		c.Abandon(reason)
 		return
 	}
+	o.ZeroConf.Refuted = format.Has(format.RefutedFundings)
 	c.giveBackHeld(func(*commitments.HTLC) bool { return true })
 	if c.offChain() {
 		c.fail(reason)
@@ -203,8 +214,8 @@ func (o *opening) OwedToPeer() ln.Msat {
 }
 
 // void reports whether a closing channel will never reach the chain. The accepter cannot see a double spend,
-// since it is not told the funding's inputs, and so it waits until findFunding has given up.
+// since it is not told the funding's inputs, and so it waits until findFunding has refuted it or given up.
 func (o *opening) void() bool {
 	z, p := o.ZeroConf, o.c.Progress()
-	return z != nil && o.Height == 0 && (z.Beaten || o.neverMined || p.Settled && p.Kind == onchain.Unspent)
+	return z != nil && o.Height == 0 && (z.Beaten || z.Refuted || o.neverMined || p.Settled && p.Kind == onchain.Unspent)
 }

@@ -54,6 +54,8 @@ type Config struct {
 	Matching *Matching
 	// MayFail, if set, is asked before each Outcome with no preimage. After a refusal the caller must Act again soon.
 	MayFail func() bool
+	// OnlyNamed, if set, reports whether the funding is only an outpoint that the peer has named. No spend of it is then a close.
+	OnlyNamed func() bool
 }
 
 // Monitor resolves one channel on the chain. Its methods may wait on Config.Curve.
@@ -294,6 +296,9 @@ type pass struct {
 // Act decides what to do about everything that the Monitor has been told.
 func (c *Monitor) Act(view View) Result {
 	t := &pass{Monitor: c, View: view}
+	if c.onlyNamed() && c.state.Close.Height != 0 { // 0.6.0 took any spend for the close.
+		c.state.undo(c.state.Close.Height)
+	}
 	c.notePrices(view)
 	if view.Void {
 		t.void()

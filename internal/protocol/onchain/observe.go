@@ -27,7 +27,7 @@ func (c *Monitor) Connect(b *chain.Block) {
 		if b.Tx(f.OutPoint.Hash) != nil {
 			s.ConfirmedAt[i] = b.Height
 		}
-		if tx := b.Spender(f.OutPoint); tx != nil && !c.isFunding(tx.ID) {
+		if tx := b.Spender(f.OutPoint); tx != nil && !c.isFunding(tx.ID) && !c.onlyNamed() {
 			c.recognise(i, tx, b.Height)
 		}
 	}
@@ -52,6 +52,8 @@ func (c *Monitor) Connect(b *chain.Block) {
 		}
 	}
 }
+
+func (c *Monitor) onlyNamed() bool { return c.cfg.OnlyNamed != nil && c.cfg.OnlyNamed() }
 
 func (c *Monitor) isFunding(id chainhash.Hash) bool {
 	return slices.ContainsFunc(c.snap.Fundings, func(f Funding) bool { return f.OutPoint.Hash == id })

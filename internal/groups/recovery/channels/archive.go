@@ -1,6 +1,7 @@
 package channels
 
 import (
+	"github.com/btcsuite/btcd/chainhash/v2"
 	"github.com/btcsuite/btcd/wire/v2"
 
 	"harborlane.example/spliced/internal/base/ln"
@@ -15,13 +16,19 @@ import (
 // The archive is stored by alias, so the index is read from it when it is first needed.
 type archiveIndex struct {
 	store    group.Store
-	ids      map[ln.ChannelID]bool
+	ids      map[peersID]bool
 	fundings map[wire.OutPoint]bool
 }
 
-func (a *archiveIndex) hasID(id ln.ChannelID) bool {
+// peersID names a channel. Its id alone does not, since an opener can choose another's.
+type peersID struct {
+	peer ln.NodeID
+	id   ln.ChannelID
+}
+
+func (a *archiveIndex) hasID(peer ln.NodeID, id ln.ChannelID) bool {
 	a.load()
-	return a.ids[id]
+	return a.ids[peersID{peer, id}]
 }
 
 func (a *archiveIndex) hasFunding(funding wire.OutPoint) bool {
@@ -33,14 +40,17 @@ func (a *archiveIndex) load() {
 	if a.ids != nil {
 		return
 	}
-	a.ids, a.fundings = map[ln.ChannelID]bool{}, map[wire.OutPoint]bool{}
+	a.ids, a.fundings = map[peersID]bool{}, map[wire.OutPoint]bool{}
 	for closed := range channel.Closed(a.store, 0) {
 		a.add(closed)
 	}
 }
 
 func (a *archiveIndex) add(closed *op.Channel) {
-	a.ids[closed.ID], a.fundings[closed.Funding] = true, true
+	a.ids[peersID{closed.Peer, closed.ID}] = true
+	if closed.ClosingTx != (chainhash.Hash{}) { // One that was never funded may have named another's funding.
+		a.fundings[closed.Funding] = true
+	}
 }
 
 // noteRemoval follows the save that has removed a channel, and perhaps archived it.

@@ -56,7 +56,7 @@ func (s *lostChannels) foundAll(height int32) bool {
 
 // hasEnded reports whether the store knows a peer's channel as closed, or as never funded.
 func (s *lostChannels) hasEnded(peer ln.NodeID, id ln.ChannelID) bool {
-	return s.archive.hasID(id) || slices.Contains(s.forgottenWith(peer).IDs, id)
+	return s.archive.hasID(peer, id) || slices.Contains(s.forgottenWith(peer).IDs, id)
 }
 
 // salvaging reports whether the search has evidence of lost state to work on. Otherwise it only watches.

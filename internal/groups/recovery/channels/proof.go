@@ -96,7 +96,7 @@ func (s *lostChannels) notePostBackup(e *Channel, k *onchain.Backup) {
 
 // judgeAge allows for a peer that pays us in the shape of a channel that the disk did have.
 func (s *lostChannels) judgeAge(l *identified) {
-	if s.forgottenWith(l.Peer).mayHave(l.Channel) || s.archive.hasID(l.Channel) {
+	if s.forgottenWith(l.Peer).mayHave(l.Channel) || s.archive.hasID(l.Peer, l.Channel) {
 		return
 	}
 	if l.Certain {

@@ -32,7 +32,7 @@ func (sp *Splicer) DebtNote(hash ln.Hash) *lnwire.DebtNote {
 		return nil
 	}
 	n := &lnwire.DebtNote{Funding: sp.NoteFunding(hash), Height: uint32(sp.node.Height), Request: r.ID, Amount: r.Push.Amount}
-	n.Seal = sealOf(sp.node.Ring, sp.host.On().ID, hash, n)
+	n.Seal = sealOf(sp.node.Ring, sp.host.On().ID, hash, n, new(sp.host.Peer())[:])
 	return n
 }
 
@@ -51,19 +51,31 @@ func (sp *Splicer) NoteFunding(hash ln.Hash) wire.OutPoint {
 	return earlier.OutPoint
 }
 
-// sealOf covers the channel's id, so a note is good on no other channel.
-func sealOf(ring *keys.Ring, id ln.ChannelID, hash ln.Hash, n *lnwire.DebtNote) [32]byte {
+// sealOf covers the channel's id and its peer, so a note is good for no other. The seals of 0.6.0 and earlier name no peer.
+func sealOf(ring *keys.Ring, id ln.ChannelID, hash ln.Hash, n *lnwire.DebtNote, peer ...[]byte) [32]byte {
 	var numbers []byte
 	for _, number := range []uint64{uint64(n.Funding.Index), uint64(n.Height), n.Request, uint64(n.Amount)} {
 		numbers = binary.BigEndian.AppendUint64(numbers, number)
 	}
-	return ring.Secret("arrival/debt", id[:], hash[:], n.Funding.Hash[:], numbers)
+	return ring.Secret("arrival/debt", append([][]byte{id[:], hash[:], n.Funding.Hash[:], numbers}, peer...)...)
+}
+
+// Bearer is the peer that shows a note.
+type Bearer struct {
+	Peer ln.NodeID
+	// OwnsID says that no other peer can have a channel with this one's id, so that a seal need not name it.
+	OwnsID bool
+}
+
+func (b Bearer) mayShow(ring *keys.Ring, id ln.ChannelID, hash ln.Hash, n *lnwire.DebtNote) bool {
+	named, unnamed := sealOf(ring, id, hash, n, b.Peer[:]), sealOf(ring, id, hash, n)
+	return hmac.Equal(named[:], n.Seal[:]) || b.OwnsID && hmac.Equal(unnamed[:], n.Seal[:])
 }
 
 // HasForgotten reports whether a note is this channel's, and for a push of which its state has never known.
-// A push changes no commitment, so the note may be the only sign that the channel has gone back.
+// A push changes no commitment, so the note may be the only sign that the channel has gone back. The channel must own its id.
 func (sp *Splicer) HasForgotten(hash ln.Hash, n *lnwire.DebtNote) bool {
-	return sp.Archive(chainhash.Hash{}).lacks(sp.node.Ring, hash, n)
+	return sp.Archive(chainhash.Hash{}).lacks(sp.node.Ring, Bearer{Peer: sp.host.Peer(), OwnsID: true}, hash, n)
 }
 
 // PushArchive is what checks a note once its channel is gone.
@@ -86,18 +98,17 @@ func (sp *Splicer) Archive(spent chainhash.Hash) *PushArchive {
 	return a
 }
 
-func (a *PushArchive) lacks(ring *keys.Ring, hash ln.Hash, n *lnwire.DebtNote) bool {
+func (a *PushArchive) lacks(ring *keys.Ring, by Bearer, hash ln.Hash, n *lnwire.DebtNote) bool {
 	// A stand-in's commitment may be the peer's forgery, on another output of the same transaction.
 	if a.Funding.Hash == n.Funding.Hash && a.Funding != n.Funding {
 		return false
 	}
-	seal := sealOf(ring, a.Channel, hash, n)
-	return hmac.Equal(seal[:], n.Seal[:]) && n.Request > a.LastPush && !slices.Contains(a.Shown, n.Request)
+	return by.mayShow(ring, a.Channel, hash, n) && n.Request > a.LastPush && !slices.Contains(a.Shown, n.Request)
 }
 
 // Redeem returns the debt of a note that no splice has paid, once. It returns nil for any other note.
-func (a *PushArchive) Redeem(ring *keys.Ring, hash ln.Hash, n *lnwire.DebtNote) *events.Unpushed {
-	if n.Funding.Hash != a.Spent || !a.lacks(ring, hash, n) {
+func (a *PushArchive) Redeem(ring *keys.Ring, by Bearer, hash ln.Hash, n *lnwire.DebtNote) *events.Unpushed {
+	if n.Funding.Hash != a.Spent || !a.lacks(ring, by, hash, n) {
 		return nil
 	}
 	a.Shown = append(a.Shown, n.Request)
