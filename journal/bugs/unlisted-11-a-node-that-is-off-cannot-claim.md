@@ -25,3 +25,18 @@ So somebody else must keep the answer, watch the chain, and publish it. The peer
 | Wake the phone by a push | The hub sends those, and a phone that is off gets none |
 
 What can be done without a third party is in place. A hub's other machines take over from one that is off. A phone [says when it must run](../../docs/wallets.md#payments-that-need-the-phone-to-run).
+
+## With a tower
+
+A guarded phone still lost a payment if it was killed between the preimage and the upload, or if the payer stalled on over 100 claims. A third upload could also push the oldest claims out. That is now narrowed (`channel/towerhold.go`).
+
+- **The claim goes before the preimage** while the unsigned payments come to over 100,000 sat. It is their sum that counts, or a payer would split its payment. The phone signs nothing meanwhile, since a new commitment would need new claims.
+  It waits 2 s at most, and not for a tower that is failing, so a dead tower stops nothing.
+- **The payer gets 50 preimages at a time,** and their claims come first in an upload.
+- **The tower drops no claim that the payer could make needed.** A phone marks those, and the tower refuses an upload that would push one out. Refusing every upload that evicts anything was rejected on paper: a hub can fill the room with claims on the phone's own past commitments, and would then keep the new ones out.
+
+**Tests.** Those of `tower/hold_test.go`.
+
+**Cost.** A payment of over 100,000 sat to a phone with a tower takes one more round trip to the tower, and 8 signatures for each commitment. Such a phone sends no early notice of a preimage.
+
+**What is left.** Up to 100,000 sat, and any sum while the tower fails (`TestOpenBugAPhoneThatIsKilledAsItSettlesLosesASmallSum`). A threshold of zero would end the first, at that cost for every payment.

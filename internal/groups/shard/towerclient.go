@@ -106,7 +106,7 @@ func (s *towerClient) note(e *entry) {
 	switch {
 	case mark.Claims.Oldest == 0:
 		w.claimsAt = time.Time{}
-	case mark.OnChain, w.tried.Claims.Oldest != 0: // The tower drops a claim once its commitment is revoked, so the next one's must not wait.
+	case mark.OnChain, c.AwaitsClaims(), w.tried.Claims.Oldest != 0: // The tower drops a claim once its commitment is revoked, so the next one's must not wait.
 		w.claimsAt = now
 	case mark.Claims.Oldest != was.Claims.Oldest:
 		w.claimsAt = now.Add(towerClaimsAfter)
@@ -175,7 +175,7 @@ func (s *towerClient) judge(w *ward) (due time.Time) {
 	default:
 		due = w.troubleSince.Add(towerAlarmAfter)
 	}
-	if !c.SetStanding(w.registered && w.fault == channel.Gap{}, alarm) {
+	if !c.SetStanding(w.fault != channel.Gap{}, alarm) {
 		return due
 	}
 	if alarm != "" {
@@ -211,7 +211,7 @@ func (s *towerClient) answered(a *towerAnswer) {
 	}
 	w.flying, w.answeredAt = nil, now
 	if errors.Is(a.err, link.NotEnrolled) && w.registered { // It has lost its disk.
-		w.registered = false
+		w.registered, w.fault = false, s.faultIn(a)
 		w.hasten(now)
 		return
 	}
@@ -239,6 +239,9 @@ func (s *towerClient) faultIn(a *towerAnswer) (fault channel.Gap) {
 	switch {
 	case a.err != nil:
 		fault.Reason, fault.Lasting = lacksState+a.err.Error(), errors.Is(a.err, link.BadToken) || errors.Is(a.err, link.WrongService)
+	case a.report.Full:
+		fault.Reason = "the watchtower's room for claims is taken by an earlier state of this wallet; keep the wallet running"
+		fault.Lasting = true
 	case a.ward.leftOut > 0:
 		fault.Reason = fmt.Sprintf("the watchtower has no room for the claims of %d payments that the peer has yet to sign for; keep the wallet running", a.ward.leftOut)
 		fault.Lasting = true

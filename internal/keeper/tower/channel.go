@@ -85,8 +85,11 @@ func (t *Tower) Update(caller curve.Point, u *Update) (*Report, error) {
 	report := &Report{Height: t.height(), Since: c.Since}
 	switch {
 	case u.Revoked.Extends(&c.Revoked):
-		c.Claims = mergeClaims(c.Claims, u.Claims, u.Revoked.Count())
-		c.Revoked = u.Revoked
+		claims, fits := mergeClaims(c.Claims, u.Claims, u.Revoked.Count())
+		if !fits {
+			claims, _ = mergeClaims(c.Claims, nil, u.Revoked.Count())
+		}
+		c.Claims, c.Revoked, report.Full = claims, u.Revoked, !fits
 		t.extendReach(c, max(u.Newest, c.Revoked.Count()))
 	case c.Revoked.Extends(&u.Revoked):
 		report.Newer = &c.Revoked

@@ -1,6 +1,7 @@
 package tower
 
 import (
+	"cmp"
 	"encoding/binary"
 	"slices"
 
@@ -21,7 +22,19 @@ type SealedClaims struct {
 	Box []byte `cbor:"2,keyasint"`
 	// Tags has a MAC of each claimed output, by which the tower tells that a later Box has the same claims.
 	Tags []uint64 `cbor:"3,keyasint"`
+	// Rank is zero from a phone of 0.6.0.
+	Rank Rank `cbor:"5,keyasint,omitzero"`
 }
+
+// Rank says which claims give way when a channel's room is short.
+type Rank int8
+
+const (
+	// Spare claims are on a commitment that the payer cannot publish.
+	Spare Rank = -1
+	// Needed claims never give way.
+	Needed Rank = 1
+)
 
 func (s *SealedClaims) size() int { return len(s.Hint) + len(s.Box) + 8*len(s.Tags) }
 
@@ -38,27 +51,30 @@ const (
 	fullSets = 2
 )
 
-// mergeClaims puts an Update's claims before the stored ones. The caller may be an older copy of the wallet, even with one
-// secret more than its successor, so what it leaves out is not dropped for that. Stored claims go when later ones spend the
-// same outputs, when the peer has revoked all that it then held, or, oldest first, for lack of room.
-func mergeClaims(stored []storedClaims, sent []SealedClaims, count uint64) (kept []storedClaims) {
-	room, claimed := fullSets*MaxClaimBytes, map[uint64]bool{}
-	keep := func(s storedClaims) {
-		kept, room = append(kept, s), room-s.size()
-		for _, tag := range s.Tags {
-			claimed[tag] = true
-		}
-	}
+// mergeClaims puts an Update's claims before the stored ones of their rank. The caller may be an older copy of the wallet, even with one
+// secret more than its successor, so what it leaves out is not dropped for that. Stored claims go when later ones spend the same
+// outputs, when the peer has revoked all that it then held, or, oldest first, for lack of room. fits is false if a Needed one has none.
+func mergeClaims(stored []storedClaims, sent []SealedClaims, count uint64) (kept []storedClaims, fits bool) {
+	var all []storedClaims
 	for _, s := range sent {
-		keep(storedClaims{s, count})
+		all = append(all, storedClaims{s, count})
 	}
-	for _, s := range stored {
-		adds := slices.ContainsFunc(s.Tags, func(tag uint64) bool { return !claimed[tag] })
-		if adds && count < s.Count+unrevoked && s.size() <= room {
-			keep(s)
+	all = append(all, stored...)
+	slices.SortStableFunc(all, func(a, b storedClaims) int { return cmp.Compare(b.Rank, a.Rank) })
+	room, claimed := fullSets*MaxClaimBytes, map[uint64]bool{}
+	for _, s := range all {
+		switch adds := slices.ContainsFunc(s.Tags, func(tag uint64) bool { return !claimed[tag] }); {
+		case !adds || count >= s.Count+unrevoked:
+		case s.size() <= room:
+			kept, room = append(kept, s), room-s.size()
+			for _, tag := range s.Tags {
+				claimed[tag] = true
+			}
+		case s.Rank >= Needed:
+			return nil, false
 		}
 	}
-	return kept
+	return kept, true
 }
 
 // Ladder is the versions of one claim, each with a longer relative timelock and a higher fee than the one before.

@@ -73,7 +73,7 @@ func TestATowerInTroubleRaisesAnAlarmAndBlocksNoWait(t *testing.T) {
 	s.requireGuard(op.Guarded)
 
 	s.tower.Silent = true
-	s.payPhone(stake)
+	s.payPhone(100_000)
 	s.Advance(3 * time.Second)
 	require.Empty(t, s.duty())
 	s.requireGuard(op.GuardAwaitsTower)
@@ -215,9 +215,9 @@ func TestAClaimsFeeRisesOnlyAsItsTimelocksPass(t *testing.T) {
 	require.Equal(t, stake/2, s.rescued())
 }
 
-func TestAPromptPayerCostsNoClaims(t *testing.T) {
+func TestAPromptPayerOfUpTo100000SatCostsNoClaims(t *testing.T) {
 	s := plainScene(t)
-	s.payPhone(stake)
+	s.payPhone(100_000)
 	for _, u := range s.tower.Updates {
 		require.Empty(t, u.Claims)
 	}

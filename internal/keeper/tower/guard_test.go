@@ -95,8 +95,8 @@ func TestAPhoneThatStopsForGoodWheneverItIsGuardedLosesNothing(t *testing.T) {
 		"a prepaid close":             {steps: []step{hold, settle, wait, phoneCloses, wait, mine}, ends: op.Guarded},
 		"a close in a spike":          {coin: rig.Half, steps: []step{hold, settle, wait, spike, mine, phoneCloses, wait, mine, mine, mine, mine, mine}, ends: op.Guarded},
 		"a close with a reserve":      {phone: rig.Options{AnchorReserve: 100_000}, coin: rig.Half, steps: []step{hold, settle, wait, phoneCloses, wait, mine, mine}, ends: op.Guarded},
-		"another tower after a close": {steps: []step{hold, settle, censor, mute, hubCloses, otherTower, wait}, ends: op.Guarded},
-		"a new tower after a close":   {steps: []step{hold, settle, censor, mute, hubCloses, newTower, wait}, ends: op.GuardAwaitsTower},
+		"another tower after a close": {steps: []step{hold, mute, settle, censor, hubCloses, otherTower, wait}, ends: op.Guarded},
+		"a new tower after a close":   {steps: []step{hold, mute, settle, censor, hubCloses, newTower, wait}, ends: op.GuardAwaitsTower},
 		"another tower after a cheat": {phone: rig.Options{Light: true}, steps: []step{hold, mute, settle, signFor, hide, censor, hubCheats, otherTower, wait}, ends: op.Guarded},
 		"a new tower after a cheat":   {phone: rig.Options{Light: true}, steps: []step{hold, mute, settle, signFor, hide, censor, hubCheats, newTower, wait}, ends: op.GuardAwaitsTower},
 	} {

@@ -35,12 +35,15 @@ func TestTheTowerSweepsACheatsBalanceFromBlock1512(t *testing.T) {
 }
 
 // holdStake leaves an offer of the hub's in a commitment that it then revokes, and returns its disk from then.
+// The tower is down for that moment, so that it has no claim on the offer.
 func (s *scene) holdStake(amount ln.Sat) (old rig.Disk) {
 	p := s.hub.Hold(s.phone, amount.Msat())
 	s.Advance(time.Second)
 	old = s.hub.Backup()
+	s.tower.Down = true
 	p.Settle()
 	p.Succeeds()
+	s.tower.Down = false
 	s.Advance(3 * time.Second)
 	return old
 }

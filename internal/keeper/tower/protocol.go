@@ -80,6 +80,8 @@ type Report struct {
 	Sightings []Sighting `cbor:"3,keyasint,omitempty"`
 	// Since is the height from which they are complete. It is zero for a channel that enrolled with a tower of 0.6.0.
 	Since int32 `cbor:"4,keyasint,omitzero"`
+	// Full says that the Update's claims were refused, since they would have pushed out Needed ones. Its secrets were taken.
+	Full bool `cbor:"5,keyasint,omitzero"`
 }
 
 // Sighting is a mined commitment.

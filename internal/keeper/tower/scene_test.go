@@ -60,8 +60,12 @@ func (s *scene) height() int32 { return s.Chain.Tip().Height }
 
 // payPhone lets the payment leave the commitments, and the tower hear of it.
 func (s *scene) payPhone(amount ln.Sat) {
-	s.hub.Pay(s.phone, amount.Msat()).Succeeds()
+	p := s.hub.Pay(s.phone, amount.Msat())
+	if amount <= 100_000 { // A larger one may wait for the tower.
+		p.Succeeds()
+	}
 	s.Advance(3 * time.Second)
+	p.Succeeds()
 }
 
 func (s *scene) switchOff() {

@@ -15,7 +15,7 @@ import (
 // Notice returns the message that tells the peer the preimage of an incoming HTLC, or nil if it is not to be told.
 // It changes nothing that is stored, and need not wait at the gate. The preimage must be durable in another group.
 func (c *Channel) Notice(id uint64, preimage *ln.Preimage) lnwire.Message {
-	if !c.isOpen() || !c.Online() || !c.session.conn.Init.Has(lnwire.PreimageNotices) || c.pacer.MayRide() {
+	if !c.isOpen() || !c.Online() || !c.session.conn.Init.Has(lnwire.PreimageNotices) || c.pacer.MayRide() || c.env.HasTower {
 		return nil
 	}
 	s, h := c.session, c.commits.Find(true, id)

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/btcsuite/btcd/chainhash/v2"
 	"github.com/btcsuite/btcd/wire/v2"
@@ -21,10 +22,12 @@ type Warded struct{ *Channel }
 
 // towerState is what that client has told the channel. It is not stored, since each run asks the tower again.
 type towerState struct {
-	// sound says that the tower's last answer left nothing to be desired. alarm says why the channel is not guarded, once that is cause for one.
-	sound bool
-	alarm string
-	// held is what the tower has acknowledged, and height and since are from its Report.
+	// failing says that the tower is silent, or that its last answer had a fault. alarm says why the channel is not guarded, once that is cause for one.
+	failing bool
+	alarm   string
+	// holdsUntil is set while preimages wait for the tower.
+	holdsUntil time.Time
+	// held is what the tower has acknowledged, and height and since are from its Report. height is zero before the first.
 	held          TowerMark
 	height, since int32
 	// sighted has what the tower says has spent the funding, and the outputs of that close. shown says that it knows that funding's script.
@@ -131,9 +134,9 @@ func (c Warded) TowerUpdate() *tower.Update {
 }
 
 // SetStanding takes what the client knows of the tower, and reports whether that is news.
-func (c Warded) SetStanding(sound bool, alarm string) (changed bool) {
-	changed = c.tower.sound != sound || c.tower.alarm != alarm
-	c.tower.sound, c.tower.alarm, c.unsaved.view = sound, alarm, c.unsaved.view || changed
+func (c Warded) SetStanding(failing bool, alarm string) (changed bool) {
+	changed = c.tower.failing != failing || c.tower.alarm != alarm
+	c.tower.failing, c.tower.alarm, c.unsaved.view = failing, alarm, c.unsaved.view || changed
 	return changed
 }
 
@@ -150,7 +153,7 @@ func (c Warded) TakeReport(held TowerMark, report *tower.Report) (changed bool) 
 	}
 	changed = c.guardStatus() != status || !maps.Equal(t.sighted, sighted)
 	c.unsaved.view = c.unsaved.view || changed
-	return report.Newer != nil && c.takeNewer(report.Newer) || changed
+	return report.Newer != nil && c.takeNewer(report.Newer) || changed || c.AwaitsClaims()
 }
 
 // spendsIn leaves out any that is older than the channel, whose proof could take every header since the first block.

@@ -28,7 +28,7 @@ const (
 	claimBytes, rungBytes, boxesBytes = 420, 90, 4096
 )
 
-// TowerClaims signs the claims of the settled payments on every commitment that could be mined, the largest first.
+// TowerClaims signs the claims of the settled payments on every commitment that could be mined.
 // leftOut counts the payments with a claim that has found no room.
 func (c Warded) TowerClaims(payout []byte) (sealed []tower.SealedClaims, leftOut int) {
 	// A commitment that only we can publish, or that only a reorg can bring back, gets just the room that is left over.
@@ -41,12 +41,19 @@ func (c Warded) TowerClaims(payout []byte) (sealed []tower.SealedClaims, leftOut
 			needed = append(needed, o)
 		}
 	}
-	// One payment's claims stay together, or the payer would publish the commitment that has the fewest.
-	largestFirst := func(a, b commitments.Settled) int {
+	// Those that the payer could steal come first, and then the largest. One payment's claims stay together, or the payer
+	// would publish the commitment that has the fewest.
+	mostAtRisk := func(a, b commitments.Settled) int {
+		switch {
+		case a.Revealed && !b.Revealed:
+			return -1
+		case b.Revealed && !a.Revealed:
+			return 1
+		}
 		return cmp.Or(cmp.Compare(b.Terms.Amount, a.Terms.Amount), cmp.Compare(a.ID, b.ID))
 	}
-	slices.SortStableFunc(needed, largestFirst)
-	slices.SortStableFunc(spare, largestFirst)
+	slices.SortStableFunc(needed, mostAtRisk)
+	slices.SortStableFunc(spare, mostAtRisk)
 	rungs := maxRungs
 	for rungs > 2 && roomFor(rungs) < len(needed) {
 		rungs--
@@ -65,7 +72,12 @@ func (c Warded) TowerClaims(payout []byte) (sealed []tower.SealedClaims, leftOut
 		ladders[o.Commitment] = append(ladders[o.Commitment], ladder)
 	}
 	for _, id := range order {
-		sealed = append(sealed, tower.Seal(id, ladders[id]))
+		box := tower.Seal(id, ladders[id])
+		box.Rank = tower.Spare
+		if slices.ContainsFunc(needed, func(o commitments.Settled) bool { return o.Commitment == id }) {
+			box.Rank = tower.Needed
+		}
+		sealed = append(sealed, box)
 	}
 	return sealed, len(slices.CompactFunc(needed[min(len(needed), room):], func(a, b commitments.Settled) bool { return a.ID == b.ID }))
 }

@@ -88,8 +88,8 @@ func (c *Channel) Resolve(id uint64, o Outcome) {
 // the time for which it holds a signature or a fee change back, or the zero time.
 func (s *session) sendUpdates() (until time.Time) {
 	c := s.c
-	if !c.pause.Paused() {
-		c.commits.LogRemovals(s.sendRemoval)
+	if until = s.sendRemovals(); !until.IsZero() {
+		return until
 	}
 	cutting := c.allowance.Update()
 	if cutting && c.allowance.ReliesOnCut() {

@@ -17,6 +17,8 @@ type Settled struct {
 	Index      uint32
 	Terms      bolt3.HTLC
 	Preimage   ln.Preimage
+	// Revealed says that the peer has been sent that.
+	Revealed bool
 	// Ours says whose commitment it is, and Point is its per-commitment point.
 	Ours  bool
 	Point curve.Point
@@ -55,7 +57,7 @@ func (s *State) settledIn(local bool, at commitment, point curve.Point) (all []S
 			if !h.Incoming || h.Preimage == nil {
 				continue
 			}
-			one := Settled{ID: h.ID, Commitment: id, Index: out.Output, Terms: d.htlcs[out.HTLC], Preimage: *h.Preimage, Ours: local, Point: point}
+			one := Settled{ID: h.ID, Commitment: id, Index: out.Output, Terms: d.htlcs[out.HTLC], Preimage: *h.Preimage, Revealed: h.RemovalSent(), Ours: local, Point: point}
 			if local && out.PrepaidSig != 0 {
 				one.PrepaidSig = &s.SigsOn(f).HTLCs[out.PrepaidSig]
 			}

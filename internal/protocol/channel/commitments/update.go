@@ -56,9 +56,12 @@ func (s *State) Resolve(h *HTLC, o htlc.Outcome) bool {
 }
 
 // LogRemovals logs the removals that are decided, and passes each to send.
-func (s *State) LogRemovals(send func(*HTLC)) {
+func (s *State) LogRemovals(send func(*HTLC)) { s.LogRemovalsIf(nil, send) }
+
+// LogRemovalsIf leaves out those that allow refuses, if that is set.
+func (s *State) LogRemovalsIf(allow func(*HTLC) bool, send func(*HTLC)) {
 	for _, h := range s.htlcs {
-		if h.removal == decided && (h.fulfilled || !h.Delayed) {
+		if h.removal == decided && (h.fulfilled || !h.Delayed) && (allow == nil || allow(h)) {
 			h.removal, h.removeSeq = logged, s.next.own
 			s.next.own++
 			send(h)
