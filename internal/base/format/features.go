@@ -33,6 +33,8 @@ const (
 const (
 	// KeyClaims is op.ClaimKey and its table.
 	KeyClaims Feature = 10
+	// AwaitedChannels is the list of those that have yet to confirm a resumed wallet, and op.Recovery.Unconfirmed.
+	AwaitedChannels Feature = 10
 )
 
 // Links and leads.

@@ -21,6 +21,8 @@ type Recovery struct {
 	Balance  ln.Sat `cbor:"3,keyasint,omitzero"`
 	// Forgetful says that the shard which answers was restored so lately that a missing record proves nothing.
 	Forgetful bool `cbor:"4,keyasint,omitzero"`
+	// Unconfirmed says that a wallet has resumed from its vault's open state, and that a peer has yet to confirm that.
+	Unconfirmed bool `cbor:"5,keyasint,omitzero"`
 }
 
 // ErrChannelForgotten answers a splice of a channel that a restored node lacks.
@@ -29,7 +31,7 @@ var ErrChannelForgotten = Errorf(OutcomeUnknown,
 
 // Add adds another group's, apart from Forgetful.
 func (r *Recovery) Add(o *Recovery) {
-	r.Halted = r.Halted || o.Halted
+	r.Halted, r.Unconfirmed = r.Halted || o.Halted, r.Unconfirmed || o.Unconfirmed
 	r.Channels += o.Channels
 	r.Balance += o.Balance
 }

@@ -59,6 +59,12 @@ func (n *Node) RestoreCopy(d Disk) {
 	n.Restore(d)
 }
 
+// ResumeOpen is RestoreCopy for a phone whose vault had that state as open.
+func (n *Node) ResumeOpen(d Disk) {
+	n.shard.Disk.Vaulted = true
+	n.RestoreCopy(d)
+}
+
 // RollBack is RestoreCopy on hosts that have kept their freshness marks, so that the node knows its disks to be stale.
 func (n *Node) RollBack(d Disk) {
 	if n.Alone {

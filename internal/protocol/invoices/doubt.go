@@ -10,18 +10,18 @@ import (
 
 // Review takes a row that a review covers.
 func (reg *Registry) Review(row *op.Invoice) {
-	if row.Status == op.InvoiceOpen || row.Status == op.InvoiceHeld || row.Status == op.InvoiceArriving || row.Status == op.InvoiceExpired {
+	if row.Status != op.InvoicePaid && row.Status != op.InvoiceReversed && row.Status != op.InvoiceUnknown {
 		reg.invoice(row.Hash)
 	}
 }
 
 // doubtInvoice makes an invoice unknown if the review would, since a lost state may have been paid for it.
 func (reg *Registry) doubtInvoice(inv *invoice) {
-	if inv == nil || !reg.restore.Covers(inv.Created) {
+	if inv == nil || !reg.restore.Covers(inv.Created) && (!inv.unlisted() || !reg.restore.MissedByWalk(inv.Created)) {
 		return
 	}
 	switch _, frozen := reg.restore.Frozen(); {
-	case inv.Status == op.InvoiceOpen, inv.Status == op.InvoiceExpired && inv.Inherited && reg.restore.OpenOnCopy(inv.Expires):
+	case inv.Status == op.InvoiceOpen, inv.Inherited && reg.restore.OpenOnCopy(inv.Expires) && (inv.Status == op.InvoiceExpired || inv.Status == op.InvoiceCancelled && !frozen):
 		reg.withdraw(inv, op.InvoiceUnknown)
 	case inv.Status == op.InvoiceArriving: // The lock may have been lost.
 		reg.setStatus(inv, op.InvoiceUnknown)

@@ -11,6 +11,7 @@ import (
 	"harborlane.example/spliced/internal/contract/htlc"
 	"harborlane.example/spliced/internal/contract/keyspace"
 	"harborlane.example/spliced/internal/contract/op"
+	"harborlane.example/spliced/internal/protocol/recovery/restore"
 	"harborlane.example/spliced/internal/protocol/switchkit"
 )
 
@@ -36,7 +37,7 @@ type invoice struct {
 	FinalDelta uint32
 	Status     op.InvoiceStatus
 	Keysend    bool
-	// Inherited says that it expired in a later run than it was made in, so that it may have been open on a copy.
+	// Inherited says that it ended unpaid in a later run than it was made in, so that it may have been open on a copy.
 	Inherited bool
 	// Expires is zero for never.
 	Created, Expires  time.Time
@@ -134,7 +135,6 @@ func (reg *Registry) invoice(hash ln.Hash) *invoice {
 	inv := switchkit.Load[invoice](reg.env, switchkit.HashKey(keyspace.Invoices, hash))
 	reg.doubtInvoice(inv)
 	if inv != nil && inv.Status == op.InvoiceOpen && !inv.promised() && reg.hasPassed(inv.lastsUntil()) {
-		inv.Inherited = inv.Created.Before(reg.restore.Began())
 		reg.withdraw(inv, op.InvoiceExpired)
 	}
 	return inv
@@ -163,6 +163,9 @@ func (reg *Registry) cancel(inv *invoice) *op.Error {
 	case op.InvoicePaid, op.InvoiceArriving, op.InvoiceReversed, op.InvoiceUnknown:
 		return op.Errorf(op.Conflict, "the invoice is already %s", inv.Status)
 	case op.InvoiceOpen, op.InvoiceHeld:
+		if reg.restore.Unconfirmed() {
+			return restore.ErrUnconfirmed
+		}
 		reg.withdraw(inv, op.InvoiceCancelled)
 	}
 	return nil
@@ -198,7 +201,7 @@ func (reg *Registry) withdraw(inv *invoice, status op.InvoiceStatus) {
 	if s := reg.sets[inv.Hash]; s != nil {
 		reg.giveBack(s, (*part).rejection)
 	}
-	inv.Received = 0
+	inv.Received, inv.Inherited = 0, inv.Created.Before(reg.restore.Began())
 	reg.setStatus(inv, status)
 }
 
@@ -241,14 +244,17 @@ func (reg *Registry) Expire() {
 
 // hasPassed reports whether an expiry, which is zero for never, has surely come.
 func (reg *Registry) hasPassed(expiry time.Time) bool {
-	return !expiry.IsZero() && !expiry.After(reg.env.Now()) && !reg.dateUnknown()
+	return !expiry.IsZero() && !expiry.After(reg.env.Now()) && !reg.timeStands()
 }
 
-func (reg *Registry) dateUnknown() bool { return reg.cfg.DateUnknown != nil && reg.cfg.DateUnknown() }
+// timeStands reports whether nothing may expire: the clock may be far off, or a lost state may have been paid in time.
+func (reg *Registry) timeStands() bool {
+	return reg.restore.Unconfirmed() || reg.cfg.DateUnknown != nil && reg.cfg.DateUnknown()
+}
 
-// expiryWake looks again every second at an expiry that waits for the date to be known.
+// expiryWake looks again every second at an expiry that waits for that to end.
 func (reg *Registry) expiryWake() time.Time {
-	if !reg.nextExpiry.IsZero() && !reg.nextExpiry.After(reg.env.Now()) && reg.dateUnknown() {
+	if !reg.nextExpiry.IsZero() && !reg.nextExpiry.After(reg.env.Now()) && reg.timeStands() {
 		return reg.env.Now().Add(time.Second)
 	}
 	return reg.nextExpiry

@@ -34,7 +34,7 @@ func (reg *Registry) checkTag(l *taggedKeysend) {
 	p.Height = uint32(reg.shard.Height())
 	to, hash := reg.shard.ShardOf(p.Hash[:]), bytes.Clone(p.Hash[:keptOfHash])
 	switch first := reg.env.Get(key); {
-	case reg.shard.Channels.ChainUnsynced() != "":
+	case reg.shard.Channels.ChainUnsynced() != "" && !p.mayBeClaimed:
 		reg.shard.Fail(p.From, switchkit.UnsyncedFailure)
 	case first != nil && !bytes.Equal(first, hash):
 		repeat := p.rejection()

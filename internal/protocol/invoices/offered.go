@@ -65,7 +65,7 @@ func (reg *Registry) adopt(hash ln.Hash, payload *onion.Payload) {
 	var head offeredHead
 	size, err := binary.Decode(payload.PathID, binary.BigEndian, &head)
 	preimage, expires := reg.preimageOf(payload.PathID), time.Unix(head.Expires, 0)
-	if err != nil || preimage.Hash() != hash || !reg.env.Now().Before(expires) || reg.shard.ShardOf(hash[:]) != reg.env.Self() || reg.invoice(hash) != nil {
+	if err != nil || preimage.Hash() != hash || !reg.env.Now().Before(expires) && !reg.restore.Unconfirmed() || reg.shard.ShardOf(hash[:]) != reg.env.Self() || reg.invoice(hash) != nil {
 		return
 	}
 	if reg.restore.Predates(expires.Add(-OfferedFor).Unix()) { // A lost state may have been paid for it.

@@ -34,6 +34,9 @@ type part struct {
 	Keysend               *ln.Preimage
 	// Height is ours when the part was judged.
 	Height uint32
+	// mayBeClaimed says that a lost state may have shown its preimage. To give it back would then leave its money with the peer,
+	// so it is judged as that state judged it, whatever the height and the fees are now. It is neither stored nor mailed.
+	mayBeClaimed bool
 }
 
 // partTerms are what format 8 adds to a part on its way to the invoice.
@@ -124,7 +127,7 @@ func (reg *Registry) Arrive(from switchkit.Upstream, in *htlc.Incoming, payload 
 	}
 	p := &part{
 		From: from, Hash: in.Hash, Amount: in.Amount, Stated: payload.Amount, Total: payload.Amount,
-		Expiry: in.Expiry, Keysend: payload.Keysend,
+		Expiry: in.Expiry, Keysend: payload.Keysend, mayBeClaimed: reg.MayBeClaimed(in),
 	}
 	if data := payload.Payment; data != nil {
 		p.Secret, p.Total = &data.Secret, data.Total
@@ -135,7 +138,7 @@ func (reg *Registry) Arrive(from switchkit.Upstream, in *htlc.Incoming, payload 
 		tagged := &taggedKeysend{p}
 		to, letter = reg.shard.ShardOf(tagged.tag()), tagged
 	}
-	if in.Refuse || reg.shard.Congested(to) {
+	if in.Refuse && !p.mayBeClaimed || reg.shard.Congested(to) {
 		return &onion.Failure{Code: onion.TemporaryNodeFailure, Cause: switchkit.RefusalCause(in)}
 	}
 	reg.adopt(in.Hash, payload)
@@ -143,9 +146,14 @@ func (reg *Registry) Arrive(from switchkit.Upstream, in *htlc.Incoming, payload 
 	return nil
 }
 
+// MayBeClaimed reports whether a resumed wallet's lost state may have claimed an HTLC. A wallet's one shard has every hash.
+func (reg *Registry) MayBeClaimed(in *htlc.Incoming) bool {
+	return in.Inherited && reg.restore.Resumed()
+}
+
 // receive runs on the shard of the part's hash.
 func (reg *Registry) receive(p *part, terms partTerms) {
-	if reg.shard.Channels.ChainUnsynced() != "" {
+	if reg.shard.Channels.ChainUnsynced() != "" && !p.mayBeClaimed {
 		reg.shard.Fail(p.From, switchkit.UnsyncedFailure)
 		return
 	}
@@ -230,8 +238,11 @@ func (inv *invoice) accepts(p *part, blocksLeft int64) bool {
 	authorised := inv.Keysend || p.Secret != nil && subtle.ConstantTimeCompare(p.Secret[:], inv.Secret[:]) == 1
 	// A payer may add to the amount to hide it, but more than double is a mistake.
 	rightAmount := p.Stated > 0 && p.Total > 0 && (inv.Amount == 0 || p.Total >= inv.Amount && p.Total <= 2*inv.Amount)
-	return inv.Status == op.InvoiceOpen && authorised && rightAmount &&
-		blocksLeft >= int64(inv.FinalDelta) && blocksLeft <= switchkit.MaxExpiry
+	payable := inv.Status == op.InvoiceOpen && blocksLeft >= int64(inv.FinalDelta)
+	if p.mayBeClaimed && inv.Preimage != nil {
+		payable = inv.Status == op.InvoiceOpen || inv.Status == op.InvoiceUnknown && inv.Received == 0
+	}
+	return payable && authorised && rightAmount && blocksLeft <= switchkit.MaxExpiry
 }
 
 func (reg *Registry) claim(inv *invoice, s *set) {
@@ -261,6 +272,9 @@ func (reg *Registry) forget(s *set) {
 
 // timeOutSets returns the next deadline.
 func (reg *Registry) timeOutSets() time.Time {
+	if len(reg.incomplete) > 0 && reg.restore.Unconfirmed() { // The last part may be among the inherited.
+		return reg.env.Now().Add(time.Second)
+	}
 	for ; len(reg.incomplete) > 0; reg.incomplete = reg.incomplete[1:] {
 		s := reg.incomplete[0]
 		if reg.sets[s.hash()] == s && !s.complete() {
@@ -276,6 +290,9 @@ func (reg *Registry) timeOutSets() time.Time {
 
 // Block gives back the payments that we hold and soon could not claim.
 func (reg *Registry) Block(height int32) {
+	if reg.restore.Unconfirmed() {
+		return
+	}
 	var due []*set
 	for _, s := range reg.sets {
 		if s.due(height) {

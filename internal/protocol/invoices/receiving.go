@@ -96,7 +96,7 @@ func (reg *Registry) JudgePrice(from ln.NodeID, m *lnwire.PriceOffer) *lnwire.Pr
 
 // AddRequested stores an invoice that a payer has asked for, and reports whether it could.
 func (reg *Registry) AddRequested(add *op.AddInvoice) bool {
-	if reg.shard.Unable() != nil || reg.dateUnknown() || reg.shard.ShardOf(add.Hash[:]) != reg.env.Self() {
+	if reg.shard.Unable() != nil || reg.timeStands() || reg.shard.ShardOf(add.Hash[:]) != reg.env.Self() {
 		return false
 	}
 	_, added := reg.addInvoice(add).(*op.Invoice)
@@ -117,6 +117,9 @@ func (reg *Registry) WithdrawRequested(hash ln.Hash) bool {
 // leavesNoTrace reports whether a status is kept out of the events and the listings. Strangers ask for such invoices,
 // and must not fill a wallet's history or its disk.
 func (inv *invoice) leavesNoTrace(status op.InvoiceStatus) bool {
-	return inv.Requested && (inv.Status == "" || inv.Status == op.InvoiceOpen) &&
-		(status == op.InvoiceOpen || status == op.InvoiceExpired || status == op.InvoiceCancelled)
+	return inv.unlisted() && (status == op.InvoiceOpen || status == op.InvoiceExpired || status == op.InvoiceCancelled)
+}
+
+func (inv *invoice) unlisted() bool {
+	return inv.Requested && (inv.Status == "" || inv.Status == op.InvoiceOpen)
 }

@@ -8,6 +8,7 @@ import (
 	"harborlane.example/spliced/internal/base/ln"
 	"harborlane.example/spliced/internal/contract/group"
 	"harborlane.example/spliced/internal/contract/op"
+	"harborlane.example/spliced/internal/protocol/recovery/restore"
 	"harborlane.example/spliced/internal/protocol/switchkit"
 )
 
@@ -88,6 +89,9 @@ var errUnchecked = op.Errorf(op.Unavailable, "the shard of the payment's channel
 // checkHeld passes an invoice that is paid, or that holds a payment with time left to claim it. One whose status
 // was lost with a disk takes the preimage at once.
 func (reg *Registry) checkHeld(inv *invoice, preimage ln.Preimage) *op.Error {
+	if reg.restore.Unconfirmed() && inv.Status == op.InvoiceHeld {
+		return restore.ErrUnconfirmed
+	}
 	if err := reg.shard.Unsynced(); err != nil && inv.Status == op.InvoiceHeld {
 		return err // the payer may have taken the money back already
 	}
@@ -135,6 +139,7 @@ func (reg *Registry) endSettling(s *settling, refusal *op.Error) {
 		}
 		if refusal == nil {
 			inv.Preimage = &s.preimage
+			reg.env.Fence() // Only this record has the preimage, so it must not leave ahead of a vault.
 			reg.claim(inv, reg.sets[s.hash])
 		}
 		return refusal

@@ -112,13 +112,22 @@ func (snd *Sender) doubtPayment(p *payment) (changed bool) {
 		p.Failure = errMayPredate(p.Failure)
 	case p.Status == op.PaymentFailed:
 		p.Failure = errMayBeRepeated
-	case p.Status == op.PaymentPending && frozen:
+	case p.Status == op.PaymentPending && (frozen || snd.restore.Copied() || snd.restore.Resumed()):
 		p.Failure, p.Ended, p.Flight, p.Orphaned = errMayBeFinished, since, nil, p.Flight
 	default:
 		return false
 	}
 	p.Status = op.PaymentUnknown
 	return true
+}
+
+// shown is the view for a lookup. A failure stands only once the peers have confirmed that no lost state has repeated the payment.
+func (snd *Sender) shown(p *payment) *op.Payment {
+	view := p.view()
+	if view.Status == op.PaymentFailed && snd.restore.Unconfirmed() {
+		view.Status, view.Failure = op.PaymentUnknown, errMayBeRepeated
+	}
+	return view
 }
 
 // payment reads one as the review will leave it, or returns nil.
@@ -142,9 +151,11 @@ func (snd *Sender) Review(row *op.Payment) {
 		key = earlierPaymentKey(row.Hash, row.Key)
 		p = switchkit.Load[payment](snd.env, key)
 	}
-	changed := snd.doubtPayment(p)
-	if changed {
+	if snd.doubtPayment(p) {
 		snd.env.Put(key, codec.Marshal(p))
+		if p.Orphaned != nil {
+			snd.answerWaiting(p.Hash, p.view())
+		}
 		snd.shard.Announce(p.view())
 	}
 }

@@ -91,7 +91,7 @@ func (p *payment) final() bool {
 
 func (snd *Sender) getPayment(hash ln.Hash) any {
 	if p := snd.payment(switchkit.HashKey(keyspace.Payments, hash)); p != nil {
-		return snd.cfg.Refusals.WithToken(p.view())
+		return snd.cfg.Refusals.WithToken(snd.shown(p))
 	}
 	if err := snd.prunedPayment(hash); err != nil {
 		return err
@@ -193,6 +193,13 @@ func (snd *Sender) await(p *payment, c *group.Call) {
 	snd.waiting[p.Hash] = calls
 }
 
+func (snd *Sender) answerWaiting(hash ln.Hash, view *op.Payment) {
+	for _, c := range snd.waiting[hash] {
+		c.Reply(view)
+	}
+	delete(snd.waiting, hash)
+}
+
 // tryRoutes goes on from the current route until an HTLC is on its way or the payment has failed.
 func (snd *Sender) tryRoutes(p *payment, routes []hinted) {
 	for f := p.Flight; int(f.Route) < len(routes); {
@@ -259,7 +266,10 @@ func (snd *Sender) prepare(p *payment, rt hinted) (*htlc.Outgoing, *op.Error) {
 // Onion builds that of a payment's current attempt again, or returns nil.
 func (snd *Sender) Onion(a switchkit.AttemptID) []byte {
 	p := switchkit.Load[payment](snd.env, switchkit.HashKey(keyspace.Payments, a.Hash))
-	if p == nil || p.Flight == nil || p.attempt() != a {
+	if p == nil {
+		return nil
+	}
+	if p.Flight = cmp.Or(p.Flight, p.Orphaned); p.Flight == nil || p.attempt() != a {
 		return nil
 	}
 	f, routes := p.Flight, snd.routes(p.Flight.Request)
@@ -366,10 +376,7 @@ func (snd *Sender) finish(p *payment, status op.PaymentStatus) {
 	}
 	snd.env.Put(switchkit.HashKey(keyspace.Payments, p.Hash), codec.Marshal(p))
 	view := p.answer()
-	for _, c := range snd.waiting[p.Hash] {
-		c.Reply(view)
-	}
-	delete(snd.waiting, p.Hash)
+	snd.answerWaiting(p.Hash, view)
 	if p.onlyThisTryFailed() {
 		view = p.view()
 	}

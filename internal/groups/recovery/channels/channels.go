@@ -50,6 +50,7 @@ func (s *Service) StartBackups(r *service.Registry) {
 // Start starts the rest, once the shard's parked payments have been judged too.
 func (s *Service) Start(r *service.Registry) {
 	staleChannels{&s.host, &s.lost}.start(r)
+	unconfirmed{&s.host}.start(r)
 	s.lost.start(r)
 	s.Doubted.start(r)
 	s.receipts.start(r)

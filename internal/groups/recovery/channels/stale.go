@@ -63,6 +63,7 @@ func (s *Host) heedVault() {
 
 // recover has each of them ask its peer to close.
 func (s staleChannels) recover() *op.Recovery {
+	unconfirmed{s.Host}.giveUp()
 	if s.Gate.Halted {
 		s.Gate.Lift()
 		s.Switch.Restore.Recovered()
@@ -75,7 +76,7 @@ func (s staleChannels) recover() *op.Recovery {
 }
 
 func (s staleChannels) progress() *op.Recovery {
-	r := &op.Recovery{Halted: s.Gate.Halted}
+	r := &op.Recovery{Halted: s.Gate.Halted, Unconfirmed: s.Switch.Restore.Unconfirmed()}
 	for _, e := range s.Active() {
 		if balance, stale := channel.StaleBalance(e.Channel); stale {
 			r.Add(&op.Recovery{Channels: 1, Balance: balance})

@@ -21,12 +21,17 @@ func (rv *Reviewer) Covers(created time.Time) bool {
 	return rv.Reviewing() && !created.After(rv.review.until())
 }
 
-// Frozen reports whether all that is in flight is the stale disk's, and since when. A review must be under way.
+// MissedByWalk reports whether a record of that date, which no listing has, may be the stale disk's. It is in doubt for as long as it lasts.
+func (rv *Reviewer) MissedByWalk(created time.Time) bool {
+	return rv.review != nil && !created.After(rv.review.restoredBy())
+}
+
+// Frozen reports whether the stale disk was found before it had decided anything, and when its run began. It must have been found.
 func (rv *Reviewer) Frozen() (since time.Time, frozen bool) { return rv.review.At, rv.review.Frozen }
 
-// OpenOnCopy reports whether an invoice with that expiry was still open when the stale disk was copied. A review must be under way.
+// OpenOnCopy reports whether an invoice with that expiry may have been open when the stale disk was copied.
 func (rv *Reviewer) OpenOnCopy(expires time.Time) bool {
-	return !switchkit.ExpiryTime(expires).Before(rv.review.FirstExpiry)
+	return expires.IsZero() || !switchkit.ExpiryTime(expires).Before(rv.review.FirstExpiry)
 }
 
 // MayBeRepeated reports whether a lost state may have repeated a payment that is about to fail here, under its key or another.
@@ -117,6 +122,9 @@ func (rv *Reviewer) Forgetful() bool {
 func (rv *Reviewer) Missing(field, message string) *op.Error {
 	if rv.Forgetful() {
 		return ErrForgotten
+	}
+	if rv.Unconfirmed() {
+		return errUnheard
 	}
 	if o := switchkit.Load[lastOverride](rv.env, []byte(keyspace.LastOverride)); o != nil && rv.env.Now().Sub(o.At).Abs() < forgetfulFor {
 		return errOverridden

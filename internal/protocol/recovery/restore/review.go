@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"harborlane.example/spliced/internal/base/codec"
+	"harborlane.example/spliced/internal/base/ln"
 	"harborlane.example/spliced/internal/contract/group"
 	"harborlane.example/spliced/internal/contract/keyspace"
 	"harborlane.example/spliced/internal/contract/op"
@@ -32,6 +33,9 @@ type Reviewer struct {
 	shard  *switchkit.Shard
 	tables Tables
 	outset outset
+	files  *lastCopy
+	// copied and resumed are as their methods say.
+	copied, resumed bool
 	// review is nil unless a disk has proved old.
 	review *review
 	// recovered is when the operator ended a halt, if that was since the outset.
@@ -45,7 +49,9 @@ type Tables struct {
 }
 
 // New must be followed by Start.
-func New(shard *switchkit.Shard) *Reviewer { return &Reviewer{env: shard.Env, shard: shard} }
+func New(shard *switchkit.Shard) *Reviewer {
+	return &Reviewer{env: shard.Env, shard: shard, files: &lastCopy{}}
+}
 
 // Outdated is the letter that has every shard begin a review.
 type Outdated struct{}
@@ -69,6 +75,8 @@ type outset struct {
 type lastCopy struct {
 	Imprint     uint64    `cbor:"1,keyasint"`
 	FirstExpiry time.Time `cbor:"2,keyasint"`
+	// Awaited has the channels that have yet to confirm a wallet's state.
+	Awaited []ln.ShortID `cbor:"3,keyasint,omitempty"`
 }
 
 // lastOverride is stored under keyspace.LastOverride. An override may have lost nothing, so it changes no status. But a record that is missing proves nothing after one.
@@ -82,12 +90,13 @@ func (rv *Reviewer) Start(tables Tables, imprint uint64, nextExpiry time.Time) {
 	if halt.Overruled(rv.env) {
 		rv.env.Put([]byte(keyspace.LastOverride), codec.Marshal(&lastOverride{rv.env.Now()}))
 	}
-	last := cmp.Or(switchkit.Load[lastCopy](rv.env, []byte(keyspace.LastCopy)), &lastCopy{})
-	if last.Imprint != imprint {
-		last = &lastCopy{imprint, group.Sooner(nextExpiry, switchkit.ExpiryTime(rv.env.Now()))}
-		rv.env.Put([]byte(keyspace.LastCopy), codec.Marshal(last))
+	rv.files = cmp.Or(switchkit.Load[lastCopy](rv.env, []byte(keyspace.LastCopy)), rv.files)
+	if rv.copied = rv.files.Imprint != imprint; rv.copied {
+		rv.files.Imprint, rv.files.FirstExpiry = imprint, group.Sooner(nextExpiry, switchkit.ExpiryTime(rv.env.Now()))
+		rv.saveCopy()
 	}
-	rv.outset, rv.review = outset{rv.env.Now(), last.FirstExpiry}, switchkit.Load[review](rv.env, []byte(keyspace.Review))
+	rv.outset, rv.review = outset{rv.env.Now(), rv.files.FirstExpiry}, switchkit.Load[review](rv.env, []byte(keyspace.Review))
+	rv.resumed = rv.Unconfirmed()
 }
 
 // ProcessBegan takes the zero time, or the start of a lone hub's process. A move restarts the shard, but no disk can have gone back since then.

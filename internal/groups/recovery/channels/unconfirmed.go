@@ -1,0 +1,46 @@
+package channels
+
+import (
+	"time"
+
+	"harborlane.example/spliced/internal/base/ln"
+	"harborlane.example/spliced/internal/groups/shard/service"
+	"harborlane.example/spliced/internal/protocol/channel"
+	"harborlane.example/spliced/internal/protocol/recovery/restore"
+)
+
+// unconfirmed tells package restore what the peers have said of a state that a vault had as open.
+type unconfirmed struct{ *Host }
+
+func (s unconfirmed) start(r *service.Registry) {
+	if s.Disk.Vaulted && s.Switch.Restore.Copied() && !s.Gate.RolledBack {
+		var awaited []ln.ShortID
+		for _, alias := range channel.Aliases(s.Env) {
+			if e := s.Get(alias); e != nil && channel.MayHaveGoneOn(e.Channel) {
+				awaited = append(awaited, alias)
+			}
+		}
+		s.Switch.Restore.Await(awaited)
+	}
+	if s.Switch.Restore.Unconfirmed() {
+		r.OnStep(service.Review, s.judge)
+	}
+}
+
+func (s unconfirmed) judge() (wake time.Time) {
+	s.Switch.Restore.Judge(func(alias ln.ShortID) restore.Verdict {
+		switch e := s.Get(alias); {
+		case e == nil || !channel.OffChain(e.Channel):
+			return restore.Ended
+		case e.Guard.InDoubt() || channel.InheritsArrivals(e.Channel):
+			return restore.Unheard
+		}
+		return restore.Agreed
+	})
+	return wake
+}
+
+// giveUp takes the user's word that the peers are gone.
+func (s unconfirmed) giveUp() {
+	s.Switch.Restore.Judge(func(ln.ShortID) restore.Verdict { return restore.Ended })
+}
