@@ -15,7 +15,11 @@ const (
 	RowCounts Feature = 10
 )
 
-// The vault.
+// The vault. A wallet that has one runs on one machine, and so always at Newest.
+const (
+	// CheckedPasses stores which entries of a wallet's vault come from reads that are known to have succeeded.
+	CheckedPasses Feature = 10
+)
 
 // The tower.
 const (

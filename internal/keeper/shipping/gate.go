@@ -26,7 +26,9 @@ type gate struct {
 
 	// The Shipper's lock guards the rest.
 	journal journal
-	held    []effect
+	// loaded says that the Step which has read the journal has passed the replica's gate.
+	loaded bool
+	held   []effect
 	// needed is the last record that an effect has run ahead of, and lastBinding the last with a binding effect.
 	needed, lastBinding uint64
 	poked               bool
@@ -80,7 +82,7 @@ func (g *gate) Step(events []any) (wake time.Time) {
 	wake = group.Sooner(wake, g.app.Step(events))
 	call, next := g.finish()
 	if call != nil {
-		g.shipper.call(call)
+		g.Env.Ahead(func() { g.shipper.call(call) }) // The replica drops it if one of the Step's reads has failed.
 	}
 	return group.Sooner(wake, next)
 }
@@ -112,8 +114,7 @@ func (g *gate) finish() (call *flight, wake time.Time) {
 	}
 	wake = group.Sooner(wake, g.trim(recorded, g.release()))
 	if size := s.sliceDue(g.Self()); size > 0 {
-		s.queue = append(s.queue, cutSlice(g.Env, s.head.Pass.From, size))
-		s.poke(shard)
+		g.enqueue(cutSlice(g.Env, s.head.Pass.From, size))
 	}
 	if g.Self() != shard {
 		return nil, wake
@@ -142,10 +143,23 @@ func (g *gate) record() (recorded bool) {
 	}
 	s.seq = max(s.seq+1, uint64(max(0, g.Now().UnixMicro())))
 	g.journal.append(s.seq, r)
-	i := &item{group: g.Self(), writes: r.Writes, at: g.journal.last, made: g.Now()}
-	s.queue = append(s.queue, i)
-	g.Env.After(func() { s.change(func() { i.flushed = true }) })
+	g.enqueue(&item{group: g.Self(), writes: r.Writes, at: g.journal.last, made: g.Now()})
 	return true
+}
+
+// enqueue is the only way to the vault. A failed read looks like absent rows, so no item is sent until the Step that
+// has made it has passed the replica's gate.
+func (g *gate) enqueue(items ...*item) {
+	s := g.shipper
+	s.queue = append(s.queue, items...)
+	g.Env.After(func() {
+		s.change(func() {
+			g.loaded = true
+			for _, i := range items {
+				i.passed = true
+			}
+		})
+	})
 }
 
 // hold gives the Step's effects the record that they rest on.
@@ -221,7 +235,7 @@ func (g *gate) mayLeave(e *effect) bool {
 // trim stores what the vault has acknowledged, and returns when it is next due.
 func (g *gate) trim(recorded, released bool) (wake time.Time) {
 	s := g.shipper
-	p := progress{Claim: s.cfg.Claim.ID, Acked: g.journal.acked, Superseded: s.state == Superseded, HubHeard: s.hubHeard, Whole: s.acked.whole}
+	p := progress{Claim: s.cfg.Claim.ID, Acked: g.journal.acked, Superseded: s.state == Superseded, HubHeard: s.hubHeard, Whole: s.acked.whole, Checked: true}
 	switch {
 	case p == g.journal.stored:
 		g.trimAt = time.Time{}

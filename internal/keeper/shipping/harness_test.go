@@ -101,6 +101,8 @@ type device struct {
 	groups [groups]*grouptest.Group
 	calls  []pendingCall
 	heard  []recovery.VaultNews
+	// badRead is the number of the one among its reads that fails.
+	reads, badRead int
 }
 
 type pendingCall struct {
@@ -113,7 +115,7 @@ func (b *bench) newDevice(claim Claim) *device {
 	d.newShipper()
 	for i := range d.groups {
 		d.groups[i] = node.Add(group.Index(i), func(env group.Env) group.App {
-			return d.Wrap(func(env group.Env) group.App { return script{env, d} })(env)
+			return d.Wrap(func(env group.Env) group.App { return script{env, d} })(badDisk{env, d})
 		})
 	}
 	return d

@@ -50,6 +50,8 @@ type progress struct {
 	HubHeard bool `cbor:"4,keyasint,omitzero"`
 	// Whole says that the vault had all the rows by then.
 	Whole bool `cbor:"5,keyasint,omitzero"`
+	// Checked is false in format 9, where Whole could hide a hole.
+	Checked bool `cbor:"6,keyasint,omitzero"`
 }
 
 // item is a record or a slice of rows on its way to the vault.
@@ -59,9 +61,9 @@ type item struct {
 	// at is zero for a slice, and slice nil for a record.
 	at    position
 	slice *sliceEnd
-	// flushed says that the disk has it, so that the vault is never ahead of the disk.
-	flushed bool
-	made    time.Time
+	// passed says that its Step has passed the replica's gate. So its reads were sound, and the vault is never ahead of the disk.
+	passed bool
+	made   time.Time
 }
 
 func journalKey(seq uint64) []byte {
@@ -91,7 +93,7 @@ func (j *journal) load(env group.Env, claim ClaimID) (items []*item) {
 	j.acked, j.last = j.stored.Acked, j.stored.Acked
 	env.Scan([]byte(keyspace.VaultJournal), nil, func(key, value []byte) bool {
 		j.last = j.last.next(binary.BigEndian.Uint64(key[len(keyspace.VaultJournal):]), value)
-		items = append(items, &item{group: env.Self(), writes: slices.Clone(codec.Stored[record](value).Writes), at: j.last, flushed: true})
+		items = append(items, &item{group: env.Self(), writes: slices.Clone(codec.Stored[record](value).Writes), at: j.last})
 		return true
 	})
 	return items

@@ -31,7 +31,12 @@ type pass struct {
 	From  []byte      `cbor:"4,keyasint,omitempty"`
 	// Owed counts the bytes of records that no slice has matched yet.
 	Owed int `cbor:"5,keyasint,omitzero"`
+	// Checked is the first entry of format 10, or zero. An earlier slice may have left out the rows after a failed read.
+	Checked uint64 `cbor:"6,keyasint,omitzero"`
 }
+
+// sound reports whether the entries are known to have every row.
+func (p *pass) sound() bool { return p.Checked != 0 && p.Whole >= p.Checked }
 
 func (p *pass) keepFrom() uint64 {
 	if p.Whole == 0 {
@@ -43,7 +48,7 @@ func (p *pass) keepFrom() uint64 {
 // sliceSize is zero unless a slice is due.
 func (p *pass) sliceSize() int {
 	switch {
-	case p.Whole == 0:
+	case !p.sound():
 		return maxSlice
 	case p.Owed < minSlice:
 		return 0
@@ -62,7 +67,7 @@ func (p *pass) advance(slice *item) {
 	case p.Group+1 < groups:
 		p.Group++
 	default:
-		*p = pass{Whole: p.Began}
+		*p = pass{Whole: p.Began, Checked: p.Checked}
 	}
 }
 
@@ -80,5 +85,5 @@ func cutSlice(env group.Env, from []byte, size int) *item {
 		}
 		return end.next == nil
 	})
-	return &item{group: env.Self(), writes: rows.Seal(), slice: end, flushed: true}
+	return &item{group: env.Self(), writes: rows.Seal(), slice: end}
 }

@@ -144,7 +144,7 @@ func (s *Shipper) join(g *gate, unacked []*item) {
 		s.queue = slices.DeleteFunc(s.queue, func(i *item) bool { return i.slice != nil || i.group == g.Self() })
 	}
 	s.gates[g.Self()], s.seq = g, max(s.seq, g.journal.last.Seq)
-	s.queue = append(s.queue, slices.DeleteFunc(unacked, func(i *item) bool { return i.at.Seq <= g.journal.acked.Seq })...)
+	g.enqueue(slices.DeleteFunc(unacked, func(i *item) bool { return i.at.Seq <= g.journal.acked.Seq })...)
 	slices.SortStableFunc(s.queue, func(a, b *item) int { return cmp.Compare(a.at.Seq, b.at.Seq) })
 	s.flushTo[g.Self()] = min(s.flushTo[g.Self()], g.journal.last.Seq)
 	g.needed = g.journal.last.Seq // The last run may have been ahead.
@@ -152,15 +152,15 @@ func (s *Shipper) join(g *gate, unacked []*item) {
 	if g.Self() == shard {
 		s.news.Restored = s.cfg.Claim.Restored && !g.journal.stored.HubHeard
 	}
-	s.acked.whole = s.state != Superseded && (s.acked.whole || g.journal.stored.Whole)
+	s.acked.whole = s.state != Superseded && (s.acked.whole || g.journal.stored.Whole && g.journal.stored.Checked)
 	if g.journal.stored.Superseded {
 		s.supersede()
 	}
 }
 
-// begun reports whether both groups have made their first records.
+// begun reports whether both groups have read their journals, and made their first records.
 func (s *Shipper) begun() bool {
-	return !slices.ContainsFunc(s.gates[:], func(g *gate) bool { return g == nil || g.journal.first.Seq == 0 })
+	return !slices.ContainsFunc(s.gates[:], func(g *gate) bool { return g == nil || !g.loaded || g.journal.first.Seq == 0 })
 }
 
 // poke is the event that has a group take a Step.

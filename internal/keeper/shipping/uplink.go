@@ -141,7 +141,7 @@ func (s *Shipper) meet(now time.Time, f *flight) {
 func (s *Shipper) acknowledge(now time.Time, f *flight) {
 	h := f.next
 	s.head, s.mustWrite = h, false
-	s.acked = acknowledged{whole: h.Pass.Whole != 0, sealed: h.Flag == sealed, nearQuota: f.answer.Bytes > f.answer.Quota/2}
+	s.acked = acknowledged{whole: h.Pass.sound(), sealed: h.Flag == sealed, nearQuota: f.answer.Bytes > f.answer.Quota/2}
 	s.headOpen = h.Flag == open && s.holdsRun(&h.header)
 	for i, g := range s.gates {
 		g.journal.acked = h.Positions[i]
@@ -205,10 +205,10 @@ func (s *Shipper) call(f *flight) {
 	})
 }
 
-// ready returns the items that the head lacks, up to the first that the disk lacks too.
+// ready returns the items that the head lacks, up to the first that has not passed the gate.
 func (s *Shipper) ready() (items []*item) {
 	for _, i := range s.queue {
-		if !i.flushed {
+		if !i.passed {
 			break
 		}
 		if !s.head.holds(i) {
@@ -222,10 +222,11 @@ func (s *Shipper) ready() (items []*item) {
 func (s *Shipper) writeAt(items []*item, now time.Time) (never time.Time) {
 	oldest := slices.IndexFunc(items, func(i *item) bool { return i.slice == nil })
 	awaited := slices.ContainsFunc(s.gates[:], func(g *gate) bool { return len(g.held) > 0 })
+	next := slices.IndexFunc(s.queue, func(i *item) bool { return !i.passed })
 	switch {
-	case s.storingDoubt(), len(items) == 0 && slices.ContainsFunc(s.queue, func(i *item) bool { return !i.flushed }): // That flush brings another Step.
+	case s.storingDoubt(), next >= 0 && (len(items) == 0 || s.queue[next].slice != nil): // Its passing brings another Step, for a slice at once.
 		return never
-	case s.mustWrite || s.wantsOpen != (s.head.Flag == open) || len(items) > 0 && s.head.Pass.Whole == 0:
+	case s.mustWrite || s.wantsOpen != (s.head.Flag == open) || len(items) > 0 && !s.head.Pass.sound():
 		return now
 	case oldest < 0: // A slice waits for a record.
 		return never
@@ -241,7 +242,7 @@ func (s *Shipper) cut(items []*item, env group.Env) *flight {
 	f := &flight{next: &h}
 	h.After, h.Claim, h.Ancestors, h.Written = s.head.Position, s.cfg.Claim.ID, s.cfg.Claim.Ancestors, env.Now().Unix()
 	h.Lineage = Lineage{Imprint: s.cfg.Imprint, Rollbacks: env.Rollbacks(), Birth: s.cfg.Birth}
-	h.Pass.Owed += entryCost
+	h.Pass.Owed, h.Pass.Checked = h.Pass.Owed+entryCost, cmp.Or(h.Pass.Checked, h.After.Number+1)
 	var pieces []piece
 	for room := maxEntry; len(items) > 0 && room > 0; items = items[1:] {
 		i := items[0]
