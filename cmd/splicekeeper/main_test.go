@@ -101,6 +101,7 @@ func TestMistakesInSettingUpAreRefusedByName(t *testing.T) {
 	refuses("leave out --postgres", append(used.RunArgs(), "--postgres=host=/none")...)
 	refuses("http or https", append(used.RunArgs(), "--webhook=example")...)
 	refuses("a token's name", used.Args("token", "a b")...)
+	refuses("not its name", append(used.RunArgs(), "--revoke=a, "+used.Token)...)
 	refuses("run splicekeeper vault init", "vault", "run", "--dir", mainnet)
 	refuses("regtest, signet or mainnet", "vault", "init", "--dir", mainnet, "--network=testnet")
 	require.Zero(t, cli.Main(t.Context(), []string{"vault", "init", "--dir", mainnet, "--network=mainnet"}, new(bytes.Buffer), t.Output()))

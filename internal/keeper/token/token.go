@@ -9,6 +9,7 @@ import (
 	"crypto/sha256"
 	"encoding/base64"
 	"errors"
+	"fmt"
 	"regexp"
 	"slices"
 	"strings"
@@ -48,10 +49,26 @@ type Issuer struct {
 
 var validName = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]{0,63}$`)
 
+var errBadName = errors.New("a token's name is 1 to 64 letters, digits, dots, hyphens and underscores, and begins with a letter or digit")
+
+// Revoke adds to Revoked. It refuses what no token can be named, and a token's text, since neither would revoke anything.
+func (i *Issuer) Revoke(name string) error {
+	name = strings.TrimSpace(name)
+	switch t, _ := i.open(name); {
+	case t.Name != "":
+		return fmt.Errorf("that is the text of a token, and not its name, which is %.64q", t.Name)
+	case validName.MatchString(name):
+		i.Revoked = append(i.Revoked, name)
+	case name != "":
+		return fmt.Errorf("%.20q: %w", name, errBadName)
+	}
+	return nil
+}
+
 // Issue returns a token's text.
 func (i Issuer) Issue(t Terms) (string, error) {
 	if !validName.MatchString(t.Name) {
-		return "", errors.New("a token's name is 1 to 64 letters, digits, dots, hyphens and underscores, and begins with a letter or digit")
+		return "", errBadName
 	}
 	if t.Uses == 0 {
 		return "", errors.New("a token needs at least one use")
@@ -64,15 +81,13 @@ func (i Issuer) Issue(t Terms) (string, error) {
 }
 
 // Check returns a token's terms, or a refusal with the code link.BadToken.
-func (i Issuer) Check(text string, now time.Time) (t Terms, err error) {
-	encoded, prefixed := strings.CutPrefix(strings.TrimSpace(text), prefix)
-	raw, err := base64.RawURLEncoding.DecodeString(encoded)
-	if !prefixed || err != nil || len(raw) < macSize {
-		return t, link.BadToken.Errorf("enrolling needs a token, which begins with %s", prefix)
-	}
-	terms, mac := raw[:len(raw)-macSize], raw[len(raw)-macSize:]
+func (i Issuer) Check(text string, now time.Time) (Terms, error) {
+	text = strings.TrimSpace(text)
+	t, ours := i.open(text)
 	switch {
-	case !hmac.Equal(mac, i.mac(terms)) || cbor.Unmarshal(terms, &t) != nil:
+	case !strings.HasPrefix(text, prefix):
+		return Terms{}, link.BadToken.Errorf("enrolling needs a token, which begins with %s", prefix)
+	case !ours:
 		return Terms{}, link.BadToken.Errorf("the token is incomplete, or another service issued it")
 	case t.Expires != 0 && now.Unix() >= t.Expires:
 		return Terms{}, link.BadToken.Errorf("the token has expired")
@@ -80,6 +95,20 @@ func (i Issuer) Check(text string, now time.Time) (t Terms, err error) {
 		return Terms{}, link.BadToken.Errorf("the token has been revoked")
 	}
 	return t, nil
+}
+
+// open returns the terms of any token, and whether this service has issued it.
+func (i Issuer) open(text string) (t Terms, ours bool) {
+	encoded, prefixed := strings.CutPrefix(text, prefix)
+	raw, err := base64.RawURLEncoding.DecodeString(encoded)
+	if !prefixed || err != nil || len(raw) < macSize {
+		return t, false
+	}
+	terms, mac := raw[:len(raw)-macSize], raw[len(raw)-macSize:]
+	if cbor.Unmarshal(terms, &t) != nil {
+		return Terms{}, false
+	}
+	return t, hmac.Equal(mac, i.mac(terms))
 }
 
 // ErrUsedUp refuses an enrolment past a token's Uses.

@@ -35,6 +35,20 @@ func TestATokenHoldsOnlyWhereAndWhileItWasMeantTo(t *testing.T) {
 	}
 }
 
+func TestARevocationTakesEffectOrIsRefused(t *testing.T) {
+	text, err := issuer.Issue(terms)
+	require.NoError(t, err)
+	revoking := issuer
+	require.NoError(t, revoking.Revoke(" "+terms.Name+"\n"))
+	_, err = revoking.Check(text, time.Unix(0, 0))
+	require.ErrorContains(t, err, "revoked")
+
+	require.ErrorContains(t, revoking.Revoke("user-6 user-7"), "a token's name is")
+	for _, i := range []token.Issuer{issuer, {Secret: curve.Scalar{2}}} {
+		require.ErrorContains(t, i.Revoke(text), terms.Name)
+	}
+}
+
 func FuzzNoOtherTermsPass(f *testing.F) {
 	text, err := issuer.Issue(terms)
 	require.NoError(f, err)

@@ -40,10 +40,19 @@ func (s *service) runCommand(serve func(context.Context, *running) error) *cobra
 		if u, err := url.Parse(hook); hook != "" && (err != nil || u.Host == "" || u.Scheme != "http" && u.Scheme != "https") {
 			return errors.New("--webhook must be an http or https URL")
 		}
+		tokens := token.Issuer{Secret: h.secret}
+		for _, name := range revoked {
+			if err := tokens.Revoke(name); err != nil {
+				return fmt.Errorf("--revoke: %w", err)
+			}
+		}
 		ctx, stop := context.WithCancel(c.Context())
 		defer stop()
 		log := slog.New(slog.NewTextHandler(c.ErrOrStderr(), nil))
-		r := &running{home: h, log: log, tokens: token.Issuer{Secret: h.secret, Revoked: revoked}, events: events.NewSink(log, hook, h.webhookSecret())}
+		if len(revoked) > 0 {
+			log.Info("these names enrol no more", "names", tokens.Revoked)
+		}
+		r := &running{home: h, log: log, tokens: tokens, events: events.NewSink(log, hook, h.webhookSecret())}
 		if r.metrics, err = serveMetrics(ctx, metrics); err != nil {
 			return fmt.Errorf("--metrics: %w", err)
 		}
