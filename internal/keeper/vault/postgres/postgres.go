@@ -7,7 +7,6 @@ import (
 	"bytes"
 	"context"
 	_ "embed"
-	"errors"
 	"fmt"
 	"log/slog"
 	"time"
@@ -35,7 +34,7 @@ type Config struct {
 	URL string
 	// Owner is the vault's public key.
 	Owner curve.Point
-	// NeedsStandby refuses every change while the server has no synchronous standby.
+	// NeedsStandby acknowledges a change only once a synchronous standby is seen to have it.
 	NeedsStandby bool
 	// Witnessed is what Store.Witnessed returned before this front last stopped.
 	Witnessed Witness
@@ -124,7 +123,7 @@ func (s *Store) exec(ctx context.Context, conn *pgx.Conn, statement string, args
 	})
 }
 
-// durably checks the settings after the commit, since dropping the standby from them releases the commits that wait for it.
+// durably returns nil only if the transaction is as durable as the Config demands.
 func (s *Store) durably(ctx context.Context, conn *pgx.Conn, transaction func() error) error {
 	notes := conn.PgConn().CustomData()
 	delete(notes, warningKey)
@@ -137,13 +136,5 @@ func (s *Store) durably(ctx context.Context, conn *pgx.Conn, transaction func() 
 	if !s.cfg.NeedsStandby {
 		return nil
 	}
-	var replicated bool
-	const query = `select current_setting('synchronous_standby_names') <> '' and current_setting('fsync') = 'on'`
-	if err := conn.QueryRow(ctx, query).Scan(&replicated); err != nil || replicated {
-		return err
-	}
-	return ErrNoStandby
+	return awaitStandby(ctx, conn)
 }
-
-// ErrNoStandby is the fault of a server on which one lost disk could lose an acknowledged write.
-var ErrNoStandby = errors.New("the server must have fsync on, and a standby in synchronous_standby_names")

@@ -1,6 +1,7 @@
 package postgres_test
 
 import (
+	"context"
 	"log/slog"
 	"testing"
 	"time"
@@ -149,6 +150,38 @@ func TestNoWriteIsAcknowledgedWithoutTheStandby(t *testing.T) {
 			require.Equal(t, write.Position(), w.Ask(write).Position)
 		})
 	}
+}
+
+// PostgreSQL's commits wait only once its checkpointer has read the setting.
+func TestNoWriteIsAcknowledgedThatPostgreSQLHasNotWaitedFor(t *testing.T) {
+	t.Parallel()
+	primary := postgrestest.Start(t)
+	standby := primary.Standby(false)
+	primary.Suspend("checkpointer")
+	primary.Set("synchronous_standby_names", "*")
+	w := vaulttest.Enrolled(t, vaulttest.Serve(open(t, postgres.Config{NeedsStandby: true}, primary)))
+	write := vaulttest.After(w.Append(1).Position(), 1)
+	standby.Suspend("walreceiver")
+
+	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
+	defer cancel()
+	_, err := w.Call(ctx, write)
+	require.Error(t, err)
+}
+
+func TestAStartRefusesARoleThatCannotSeeTheStandby(t *testing.T) {
+	t.Parallel()
+	primary := postgrestest.Start(t)
+	primary.Standby(true)
+	primary.Exec("create role plain login; grant create on schema public to plain")
+	cfg := postgres.Config{URL: postgrestest.URL(primary) + "&user=plain", NeedsStandby: true}
+	_, err := postgres.Open(t.Context(), cfg)
+	require.ErrorIs(t, err, postgres.ErrNoStats)
+
+	primary.Exec("grant pg_read_all_stats to plain")
+	s, err := postgres.Open(t.Context(), cfg)
+	require.NoError(t, err)
+	require.NoError(t, s.Close())
 }
 
 func TestAStartRefusesAnUnsafeOrForeignDatabase(t *testing.T) {

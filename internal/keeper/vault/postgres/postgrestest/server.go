@@ -129,6 +129,17 @@ func (s *Server) Set(name, value string) {
 	s.Until(fmt.Sprintf("select pg_reload_conf() and current_setting('%s') = '%s'", name, value))
 }
 
+// Exec runs a statement.
+func (s *Server) Exec(statement string) { require.NoError(s.t, s.query(nil, statement)) }
+
+// Suspend stops one kind of the server's processes, until the test ends.
+func (s *Server) Suspend(backendType string) {
+	var pid int
+	require.NoError(s.t, s.query(&pid, fmt.Sprintf("select pid from pg_stat_activity where backend_type = '%s'", backendType)))
+	require.NoError(s.t, syscall.Kill(pid, syscall.SIGSTOP))
+	s.t.Cleanup(func() { _ = syscall.Kill(pid, syscall.SIGCONT) })
+}
+
 // Until repeats a query until it answers true.
 func (s *Server) Until(query string) {
 	s.t.Helper()
@@ -142,7 +153,7 @@ func (s *Server) Until(query string) {
 	}
 }
 
-func (s *Server) query(into *bool, query string) error {
+func (s *Server) query(into any, query string) error {
 	ctx := context.Background()
 	conn, err := pgx.Connect(ctx, URL(s))
 	if err != nil {
