@@ -81,7 +81,7 @@ type VaultChange struct {
 	// Vault and VaultToken are as in a [Chain]. [None] leaves the present vault for no other.
 	Vault, VaultToken string
 	// AcceptRisk leaves a vault that is out of reach, or that says that another device has the wallet. If one has, and this
-	// device closes a channel, the hub can take all of it.
+	// device closes a channel, the hub can take all of it. It also replaces any state that the new vault has from another device.
 	AcceptRisk bool
 }
 

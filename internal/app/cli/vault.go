@@ -54,9 +54,9 @@ func (a *app) setVaultCommand() *cobra.Command {
 	c.Long = c.Short + `.
 
 ADDRESS is KEY@HOST:PORT. The wallet enrols at its next start. If it has a vault already, that must first confirm
-that no other device has the wallet, and then refuses any restore of it.`
+that no other device has the wallet, and then refuses any restore of it. The new vault must have no other device's state.`
 	token := c.Flags().String("vault-token", "", "the `token` by which the new vault enrols the wallet")
-	acceptRisk := c.Flags().Bool("accept-risk", false, "leave the present vault without its confirmation; if another device has used the wallet, its channels can be forfeited")
+	acceptRisk := c.Flags().Bool("accept-risk", false, "leave the present vault without its confirmation, and replace any state that the new one has; if another device has used the wallet, its channels can be forfeited")
 	c.RunE = func(c *cobra.Command, args []string) error {
 		dir, err := a.dir()
 		if err != nil {
@@ -66,7 +66,12 @@ that no other device has the wallet, and then refuses any restore of it.`
 		if err != nil {
 			return err
 		}
-		if err := setup.SetVault(c.Context(), config.Keeper{Address: args[0], Token: *token}, *acceptRisk); err != nil {
+		ctx, cancel, err := a.timeoutIfGiven(c)
+		if err != nil {
+			return err
+		}
+		defer cancel()
+		if err := setup.SetVault(ctx, config.Keeper{Address: args[0], Token: *token}, *acceptRisk); err != nil {
 			return err
 		}
 		_, err = fmt.Fprintln(a.stderr, "The change takes effect at the next start.")

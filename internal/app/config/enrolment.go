@@ -15,10 +15,18 @@ import (
 type Enrolment struct {
 	// Present is nil until the node first starts with a vault.
 	Present *Tenancy `json:",omitempty"`
-	// Former is one that was given up without the vault's knowledge, and is kept until that has been told.
-	Former *Tenancy `json:",omitempty"`
+	// Formers were given up without their vaults' knowledge. Each is kept until its vault has been told.
+	Formers []Tenancy `json:",omitempty"`
 	// Earlier has the ancestors of the next claim, since a vault can go back to one of those.
 	Earlier []shipping.Ancestor `json:",omitempty"`
+}
+
+// Line returns the ancestors of the directory's next claim.
+func (e Enrolment) Line() []shipping.Ancestor {
+	if e.Present != nil {
+		return e.Present.Claim.Line()
+	}
+	return e.Earlier
 }
 
 // Tenancy is a claim at one vault.
@@ -37,8 +45,16 @@ func (d Dir) Enrolment() (e Enrolment, _ error) {
 	} else if err != nil {
 		return e, err
 	}
-	if err := json.Unmarshal(text, &e); err != nil {
+	stored := struct {
+		*Enrolment
+		// Former is the only one that format 9 kept.
+		Former *Tenancy
+	}{Enrolment: &e}
+	if err := json.Unmarshal(text, &stored); err != nil {
 		return e, fmt.Errorf("%s: %w", d.enrolmentPath(), err)
+	}
+	if stored.Former != nil {
+		e.Formers = append(e.Formers, *stored.Former)
 	}
 	return e, nil
 }

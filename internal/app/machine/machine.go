@@ -85,7 +85,7 @@ type Machine struct {
 	lookout atomic.Pointer[chain.Lookout]
 	// endWait stops what waits for the first start to be complete.
 	endWait func()
-	// endTelling stops the calls to a vault that the node has left.
+	// endTelling stops the calls to the vaults that the node has left.
 	endTelling func()
 }
 
@@ -140,7 +140,7 @@ func (s Setup) Start(ctx context.Context, log *slog.Logger, observer op.Observer
 		_ = m.closeHost() // The first error says more.
 		return nil, err
 	}
-	m.endWait, m.endTelling = m.awaitFirstStart(log), s.tellFormer(log)
+	m.endWait, m.endTelling = m.awaitFirstStart(log), s.tellFormers(log)
 	return m, nil
 }
 

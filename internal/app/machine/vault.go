@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -20,11 +21,11 @@ import (
 	"harborlane.example/spliced/internal/keeper/shipping/client"
 )
 
-// tellFormerEvery is how often a running phone tries to tell a vault that it has left.
+// A running phone tries to tell a vault that it has left after a second, and then ever less often, up to tellFormerEvery.
 const tellFormerEvery = time.Minute
 
-func (s Setup) dialer(t *config.Tenancy) (link.Dialer, error) {
-	address, err := link.ParseAddress(t.Vault)
+func (s Setup) dialer(vault string) (link.Dialer, error) {
+	address, err := link.ParseAddress(vault)
 	return client.Dialer(address, s.Config.Consensus(), s.seed.Ring(s.Config.Consensus())), err
 }
 
@@ -52,9 +53,6 @@ func (s Setup) enrol() (*node.Vault, error) {
 	case e.Present == nil:
 		e.Present = &config.Tenancy{Claim: shipping.NewClaim(rand.Reader)}
 		e.Present.Claim.Ancestors, e.Earlier = e.Earlier, nil
-		if holds(s.Config, e.Former) {
-			e.Former = nil
-		}
 	}
 	if e.Present.Vault != s.Config.Vault.Address {
 		e.Present.Vault = s.Config.Vault.Address
@@ -62,12 +60,12 @@ func (s Setup) enrol() (*node.Vault, error) {
 			return nil, err
 		}
 	}
-	dialer, err := s.dialer(e.Present)
+	dialer, err := s.dialer(e.Present.Vault)
 	return &node.Vault{Dialer: dialer, Token: s.Config.Vault.Token, Claim: e.Present.Claim}, err
 }
 
 // SetVault has a stopped phone enrol with a vault at its next start, or do without one. It first leaves the vault that it has.
-// That needs the vault's word that no other device has the wallet, unless the user accepts the risk.
+// Neither vault may have the wallet on another device, unless the user accepts the risk. The new one's state is then replaced.
 func (s Setup) SetVault(ctx context.Context, vault config.Keeper, acceptRisk bool) error {
 	if strings.TrimSpace(vault.Address) == "" {
 		return op.BadField("vault", "is required; %q does without one", config.Declined)
@@ -80,7 +78,12 @@ func (s Setup) SetVault(ctx context.Context, vault config.Keeper, acceptRisk boo
 	if err != nil {
 		return err
 	}
-	if e.Present == nil || holds(c, e.Present) {
+	moves := e.Present != nil && !holds(c, e.Present)
+	occupied := c.ShipsToVault() && s.occupied(ctx, c.Vault.Address, e)
+	switch {
+	case occupied && !acceptRisk:
+		return op.Errorf(op.Conflict, "%v", shipping.ErrOccupied)
+	case !occupied && !moves:
 		return s.Dir.ReplaceSettings(text)
 	}
 	settings := s.Dir.Replica(s.Config, s.seed)
@@ -90,17 +93,55 @@ func (s Setup) SetVault(ctx context.Context, vault config.Keeper, acceptRisk boo
 		return err
 	}
 	defer host.Close()
-	if err := s.leave(ctx, host, e.Present); err != nil && !acceptRisk {
-		return op.Errorf(op.Conflict, "%v. If another device has used this wallet since, going on here can forfeit its channels; "+
-			"to leave the vault all the same, add accept_risk (--accept-risk)", err)
-	} else if err != nil {
-		e.Former = e.Present
+	if moves {
+		switch err := s.leave(ctx, host, e.Present); {
+		case host.Err() != nil:
+			return host.Err()
+		case err != nil && !acceptRisk:
+			return op.Errorf(op.Conflict, "%v. If another device has used this wallet since, going on here can forfeit its channels; "+
+				"to leave the vault all the same, add accept_risk (--accept-risk)", err)
+		case err != nil:
+			e.Formers = append(e.Formers, *e.Present)
+		}
+	}
+	e.Present, e.Earlier = nil, e.Line()
+	if occupied {
+		if e.Present, err = s.fence(ctx, c.Vault.Address, e.Earlier); err != nil {
+			return explain(err)
+		}
+		e.Earlier = nil
 	}
 	if err := s.Dir.ReplaceSettings(text); err != nil {
 		return err
 	}
-	e.Present, e.Earlier = nil, e.Present.Claim.Line()
 	return s.Dir.SaveEnrolment(e)
+}
+
+// occupied reports whether a vault has a stranger's state for the seed. If it is out of reach, the wallet's start finds that out.
+func (s Setup) occupied(ctx context.Context, vault string, e config.Enrolment) (occupied bool) {
+	claim := shipping.Claim{Ancestors: e.Earlier}
+	if e.Present != nil {
+		claim = e.Present.Claim
+	}
+	ctx, cancel := context.WithTimeout(ctx, shipping.Patience)
+	defer cancel()
+	_ = s.withHead(ctx, vault, func(stored *shipping.Copy) error {
+		occupied = stored.Occupied(claim)
+		return nil
+	})
+	return occupied
+}
+
+// fence takes the wallet from whichever device has it at a vault.
+func (s Setup) fence(ctx context.Context, vault string, line []shipping.Ancestor) (*config.Tenancy, error) {
+	t := &config.Tenancy{Vault: vault}
+	return t, s.withHead(ctx, vault, func(stored *shipping.Copy) (err error) {
+		if err := stored.Hold(ctx); err != nil && !shipping.NoState(err) {
+			return err
+		}
+		t.Claim, err = stored.Fence(ctx, line, time.Now(), rand.Reader)
+		return err
+	})
 }
 
 // idle stands in for a state machine, so that a Shipper can judge the disk while the node does nothing.
@@ -113,7 +154,7 @@ func (s Setup) leave(ctx context.Context, host *replica.Host, t *config.Tenancy)
 	if host.FirstRun() { // It has no state to judge, and its groups must find their stores empty.
 		return s.abandon(ctx, t)
 	}
-	dialer, err := s.dialer(t)
+	dialer, err := s.dialer(t.Vault)
 	if err != nil {
 		return err
 	}
@@ -136,28 +177,39 @@ func (s Setup) leave(ctx context.Context, host *replica.Host, t *config.Tenancy)
 		}
 		select {
 		case <-changed:
+		case <-host.Done():
+			return host.Err()
 		case <-ctx.Done():
 			return ctx.Err()
 		}
 	}
 }
 
-// tellFormer keeps trying to tell a vault that the wallet has left it, since a restore from there would pass for exact.
-func (s Setup) tellFormer(log *slog.Logger) (end func()) {
+// tellFormers keeps trying to tell each vault that the wallet has left unheard, since a restore from there would pass for exact.
+func (s Setup) tellFormers(log *slog.Logger) (end func()) {
 	ctx, cancel := context.WithCancel(context.Background())
-	var telling sync.WaitGroup
-	if e, err := s.Dir.Enrolment(); err == nil && e.Former != nil {
+	var (
+		telling sync.WaitGroup
+		saving  sync.Mutex
+	)
+	e, _ := s.Dir.Enrolment() // The start has read it.
+	for _, former := range slices.Clone(e.Formers) {
 		telling.Go(func() {
-			for s.abandon(ctx, e.Former) != nil {
+			for pause := time.Second; ; pause = min(2*pause, tellFormerEvery) {
+				if err := s.abandon(ctx, &former); err == nil || errors.Is(err, shipping.ErrTaken) {
+					break
+				}
 				select {
 				case <-ctx.Done():
 					return
-				case <-time.After(tellFormerEvery):
+				case <-time.After(pause):
 				}
 			}
-			e.Former = nil
+			saving.Lock()
+			defer saving.Unlock()
+			e.Formers = slices.DeleteFunc(e.Formers, func(t config.Tenancy) bool { return t.Claim.ID == former.Claim.ID })
 			if err := s.Dir.SaveEnrolment(e); err != nil {
-				log.Warn("cannot note that the former vault has been told", "error", err)
+				log.Warn("cannot note that a former vault has been told", "error", err)
 			}
 		})
 	}
@@ -168,7 +220,12 @@ func (s Setup) tellFormer(log *slog.Logger) (end func()) {
 }
 
 func (s Setup) abandon(ctx context.Context, t *config.Tenancy) error {
-	dialer, err := s.dialer(t)
+	return s.withHead(ctx, t.Vault, func(stored *shipping.Copy) error { return stored.Abandon(ctx, t.Claim, time.Now(), rand.Reader) })
+}
+
+// withHead calls use once a vault has shown its head, or that it has none.
+func (s Setup) withHead(ctx context.Context, address string, use func(*shipping.Copy) error) error {
+	dialer, err := s.dialer(address)
 	if err != nil {
 		return err
 	}
@@ -178,5 +235,5 @@ func (s Setup) abandon(ctx context.Context, t *config.Tenancy) error {
 	if err := stored.Look(ctx, false); err != nil && !shipping.NoState(err) {
 		return err
 	}
-	return stored.Abandon(ctx, t.Claim.ID, time.Now(), rand.Reader)
+	return use(stored)
 }

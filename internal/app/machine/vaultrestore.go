@@ -82,12 +82,18 @@ func (v *VaultCopy) Close() { v.client.Close() }
 func (v *VaultCopy) Read(ctx context.Context) error {
 	err := shipping.ErrMoved
 	for try := 0; try < claimTries && errors.Is(err, shipping.ErrMoved); try++ {
-		if err = v.awaitSeal(ctx); err == nil {
-			err = v.stored.Read(ctx)
-		}
+		err = v.read(ctx, false)
 	}
-	if err != nil {
-		return explain(err)
+	return explain(err)
+}
+
+// read with hold also has the vault stop the old device's writes.
+func (v *VaultCopy) read(ctx context.Context, hold bool) error {
+	if err := v.awaitSeal(ctx, hold); err != nil {
+		return err
+	}
+	if err := v.stored.Read(ctx); err != nil {
+		return err
 	}
 	channels, balance := channel.StoredBalance(v.stored.Rows(group.Shard(0)), v.stored.Ring)
 	v.State = VaultState{
@@ -97,8 +103,12 @@ func (v *VaultCopy) Read(ctx context.Context) error {
 	return nil
 }
 
-func (v *VaultCopy) awaitSeal(ctx context.Context) error {
-	err := v.stored.Look(ctx, true)
+func (v *VaultCopy) awaitSeal(ctx context.Context, hold bool) (err error) {
+	if hold {
+		err = v.stored.Hold(ctx)
+	} else {
+		err = v.stored.Look(ctx, true)
+	}
 	for until := time.Now().Add(sealWait); err == nil && !v.stored.Sealed() && time.Now().Before(until); {
 		time.Sleep(sealPoll)
 		err = v.stored.Look(ctx, false)
@@ -108,9 +118,10 @@ func (v *VaultCopy) awaitSeal(ctx context.Context) error {
 
 // explain gives an error the code by which an app can tell what to offer its user.
 func explain(err error) error {
+	_, explained := errors.AsType[*op.Error](err)
 	switch {
-	case err == nil:
-		return nil
+	case err == nil, explained:
+		return err
 	case shipping.NoState(err):
 		return &op.Error{Code: op.NotFound, Field: "vault", Message: err.Error()}
 	case errors.Is(err, shipping.ErrMoved):
@@ -136,27 +147,32 @@ func (v *VaultCopy) Claim(ctx context.Context, secrets *config.Secrets, ifOpen I
 		return op.BadField("if_open", "must be %q, %q or empty", ResumeOpen, CloseOpen)
 	}
 	for try := 0; ; try++ {
-		if try > 0 || !v.State.Sealed {
-			if err := v.Read(ctx); err != nil {
-				return err
-			}
-		}
-		if !v.State.Sealed && ifOpen == RefuseOpen || v.State.RolledBack && ifOpen != CloseOpen {
-			return v.refuseOpen()
-		}
-		claim, lineage, err := v.stored.Claim(ctx, !v.State.Sealed && ifOpen == CloseOpen, time.Now(), rand.Reader)
-		if errors.Is(err, shipping.ErrMoved) && try < claimTries {
-			time.Sleep(time.Duration(try) * sealPoll) // for a burst of payments to end
-			continue
-		} else if err != nil {
+		if err := v.tryClaim(ctx, secrets, ifOpen, try > 0); !errors.Is(err, shipping.ErrMoved) || try == claimTries {
 			return explain(err)
 		}
-		v.config.Wallet.RestoreHeight = int64(lineage.Birth)
-		secrets.Tenancy, secrets.Backup = &config.Tenancy{Vault: v.config.Vault.Address, Claim: claim}, v.groups
-		secrets.Inherited = &replica.Inheritance{Imprint: lineage.Imprint, Rollbacks: lineage.Rollbacks}
-		// The shard does the same when it starts with this claim, but the wallet may leave the vault before that.
-		return v.stored.Amend(group.Shard(0), func(rows group.Store) { channel.UnconfirmStored(rows, v.stored.Ring) })
+		time.Sleep(time.Duration(try) * sealPoll) // for a burst of payments to end, if the vault is of 0.6.0 and holds nothing
 	}
+}
+
+// tryClaim stops the old device only once that has been in the way.
+func (v *VaultCopy) tryClaim(ctx context.Context, secrets *config.Secrets, ifOpen IfOpen, again bool) error {
+	if again || !v.State.Sealed {
+		if err := v.read(ctx, again); err != nil {
+			return err
+		}
+	}
+	if !v.State.Sealed && ifOpen == RefuseOpen || v.State.RolledBack && ifOpen != CloseOpen {
+		return v.refuseOpen()
+	}
+	claim, lineage, err := v.stored.Claim(ctx, !v.State.Sealed && ifOpen == CloseOpen, time.Now(), rand.Reader)
+	if err != nil {
+		return err
+	}
+	v.config.Wallet.RestoreHeight = int64(lineage.Birth)
+	secrets.Tenancy, secrets.Backup = &config.Tenancy{Vault: v.config.Vault.Address, Claim: claim}, v.groups
+	secrets.Inherited = &replica.Inheritance{Imprint: lineage.Imprint, Rollbacks: lineage.Rollbacks}
+	// The shard does the same when it starts with this claim, but the wallet may leave the vault before that.
+	return v.stored.Amend(group.Shard(0), func(rows group.Store) { channel.UnconfirmStored(rows, v.stored.Ring) })
 }
 
 func (v *VaultCopy) refuseOpen() error {
@@ -186,7 +202,11 @@ func FenceVault(ctx context.Context, c *config.Config, secrets *config.Secrets) 
 		return err
 	}
 	defer v.Close()
-	switch err := v.stored.Look(ctx, false); {
+	err = v.stored.Look(ctx, false)
+	if errors.Is(err, shipping.ErrIncomplete) { // The old device may be in the midst of its upload.
+		err = v.stored.Hold(ctx)
+	}
+	switch {
 	case err == nil:
 		return &op.Error{Code: op.Conflict, Field: "vault", Message: "has this wallet's state, with its channels; restore it from there (--from-vault, or RestoreFromVault in an app)"}
 	case errors.Is(err, shipping.ErrNoWallet): // The first start enrols.
@@ -194,7 +214,7 @@ func FenceVault(ctx context.Context, c *config.Config, secrets *config.Secrets) 
 	case !shipping.NoState(err):
 		return explain(err)
 	}
-	claim, err := v.stored.Fence(ctx, time.Now(), rand.Reader)
+	claim, err := v.stored.Fence(ctx, nil, time.Now(), rand.Reader)
 	secrets.Tenancy = &config.Tenancy{Vault: c.Vault.Address, Claim: claim}
 	return explain(err)
 }

@@ -130,7 +130,7 @@ func (n *Node) Seal(ctx context.Context) (unsealed string) {
 		case status.MayStop:
 			return ""
 		case ctx.Err() != nil || status.State == shipping.Superseded:
-			return cmp.Or(status.Trouble, "the node has yet to seal its state in the vault")
+			return cmp.Or(status.Trouble, "the vault has yet to get all of the node's state, and its seal")
 		}
 	}
 	return ""

@@ -19,6 +19,12 @@ const (
 const (
 	// CheckedPasses stores which entries of a wallet's vault come from reads that are known to have succeeded.
 	CheckedPasses Feature = 10
+	// PassSizes stores how much of those entries is rows, and when history was last pruned.
+	PassSizes Feature = 10
+	// StaleStates keeps the state that a vault has gone back to, until it has been refilled.
+	StaleStates Feature = 10
+	// FormerVaults stores every vault that has yet to hear that the wallet has left it.
+	FormerVaults Feature = 10
 )
 
 // The tower.

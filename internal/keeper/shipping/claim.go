@@ -30,11 +30,13 @@ type Ancestor struct {
 	Through uint64 `cbor:"2,keyasint"`
 }
 
+const everyRecord uint64 = math.MaxUint64
+
 // maxAncestors bounds a header's size.
 const maxAncestors = 16
 
 // Line returns the Ancestors of the next claim of the same directory, which has all of this one's records.
-func (c Claim) Line() []Ancestor { return Ancestor{c.ID, math.MaxUint64}.before(c.Ancestors) }
+func (c Claim) Line() []Ancestor { return Ancestor{c.ID, everyRecord}.before(c.Ancestors) }
 
 func (a Ancestor) before(earlier []Ancestor) []Ancestor {
 	return append([]Ancestor{a}, earlier[:min(len(earlier), maxAncestors-1)]...)
@@ -62,6 +64,17 @@ func NewClaim(random io.Reader) (c Claim) {
 	return c
 }
 
+// ErrOccupied is for a wallet that enrols, and finds a state that is neither its own past nor a successor's.
+var ErrOccupied = errors.New("the vault has another device's state for this seed, which this wallet does not continue. Keep this wallet. " +
+	"If the other device is gone for good, name the vault again with accept_risk (`spliced vault set ADDRESS --accept-risk`), which replaces that state")
+
+// stranger reports whether a head is that of a device which neither precedes the claim nor has taken over from it.
+func (c Claim) stranger(h *header) bool {
+	// A claim of this very directory, whose making was cut short, is no successor.
+	follows := slices.ContainsFunc(h.Ancestors, func(a Ancestor) bool { return a.ID == c.ID && a.Through != everyRecord })
+	return h.Claim != c.ID && h.Flag != left && !c.inherits(h) && !follows
+}
+
 var (
 	errSuperseded = errors.New("superseded")
 	errForgetful  = errors.New("it has lost entries, so it cannot say that no other device has the wallet")
@@ -82,7 +95,7 @@ const (
 // judge returns the head to write on, or errSuperseded. A device writes only on a head whose records it has, whoever wrote that.
 // So after a rollback the first device to write has the wallet, and nothing that the vault holds is overwritten.
 func (s *Shipper) judge(answer *vault.Head) (*head, error) {
-	h := &head{Position: answer.Position, rolledBack: answer.RolledBack}
+	h := &head{Position: answer.Position, room: roomOf(answer), rolledBack: answer.RolledBack}
 	found, claim := ancestor, s.cfg.Claim
 	enrolling := !claim.Restored && !slices.ContainsFunc(s.gates[:], func(g *gate) bool { return g.journal.acked.Seq > 0 })
 	if answer.Position != (vault.Position{}) {
@@ -94,6 +107,8 @@ func (s *Shipper) judge(answer *vault.Head) (*head, error) {
 		case h.Claim == claim.ID:
 			found = s.compare(h.Positions)
 		case claim.inherits(&h.header), h.Flag == left && enrolling:
+		case enrolling && claim.stranger(&h.header):
+			return nil, ErrOccupied
 		default:
 			found = foreign
 		}
@@ -108,7 +123,7 @@ func (s *Shipper) judge(answer *vault.Head) (*head, error) {
 		s.doubt()
 	}
 	if found == ancestor { // The entries no longer lead up to the journal, so all rows must be sent again.
-		h.header, s.acked = header{}, acknowledged{}
+		h.header, s.acked = header{Pass: h.refill()}, acknowledged{}
 		for i, g := range s.gates {
 			h.Positions[i] = g.journal.acked
 		}
@@ -134,15 +149,14 @@ func (s *Shipper) News() recovery.VaultNews {
 	defer s.mu.Unlock()
 	news := s.news
 	news.Detached, s.news = s.state != Attached, recovery.VaultNews{}
-	if g := s.gates[shard]; news.Forgetful {
-		g.doubts++
-		g.Env.After(func() { s.change(func() { g.doubts-- }) })
+	if news.Forgetful {
+		s.gates[shard].storeFirst()
 	}
 	return news
 }
 
 // storingDoubt forbids a write, which would clear the vault's only sign of its loss.
-func (s *Shipper) storingDoubt() bool { return s.news.Forgetful || s.gates[shard].doubts > 0 }
+func (s *Shipper) storingDoubt() bool { return s.news.Forgetful || s.gates[shard].storing > 0 }
 
 func (s *Shipper) compare(positions [groups]position) relation {
 	worst := ours

@@ -105,16 +105,21 @@ func (g *gate) listed(answer any) {
 func (g *gate) admitCall(c waitingCall) (_ *group.Call, until time.Time) {
 	s := g.shipper
 	keyed, isKeyed := c.Request.(*op.Keyed)
+	frees := op.EffectOf(c.Request) == op.Frees
 	var refusal *op.Error
 	switch {
 	case reads(c.Request) || binds(c.Request):
 	case s.state == Superseded: // No retry can help here.
 		refusal = op.Errorf(op.Conflict, "%s", s.describeTrouble())
+	case s.atQuota && frees:
+		s.afresh = true
 	case s.state >= Detached:
 		refusal = op.Errorf(op.Unavailable, "%s", s.describeTrouble())
 	case s.state == Connecting:
 		g.waiting = append(g.waiting, c)
 		return nil, until
+	case s.acked.full && addsHistory(c.Request):
+		refusal = errFull
 	case s.hubHeard || op.EffectOf(c.Request) != op.Spends:
 	case g.Now().Before(c.since.Add(hubPatience)):
 		g.waiting = append(g.waiting, c)
@@ -143,6 +148,7 @@ func (g *gate) admitCall(c waitingCall) (_ *group.Call, until time.Time) {
 			c.Reply(answer)
 			return
 		}
+		g.pruned = g.pruned || frees
 		e := classifyAnswer(request, answer)
 		e.call, e.answer = c.Call, answer
 		g.emitted = append(g.emitted, e)

@@ -41,8 +41,8 @@ func (c *Copy) fetch(ctx context.Context, from, count uint64) *page {
 	return p
 }
 
-// entries yields those from a number up to the head, and stops at an error. No call outlasts it.
-func (c *Copy) entries(ctx context.Context, from uint64) iter.Seq2[*vault.Entry, error] {
+// entries yields those from one number to another, and stops at an error. No call outlasts it.
+func (c *Copy) entries(ctx context.Context, from, last uint64) iter.Seq2[*vault.Entry, error] {
 	return func(yield func(*vault.Entry, error) bool) {
 		var pages []*page
 		defer func() {
@@ -51,9 +51,9 @@ func (c *Copy) entries(ctx context.Context, from uint64) iter.Seq2[*vault.Entry,
 			}
 		}()
 		perPage := max(1, pageAim/max(1, c.entrySize))
-		for next := from; next <= c.head.Number || len(pages) > 0; {
-			for ; next <= c.head.Number && len(pages) < ReadAhead; next += perPage {
-				pages = append(pages, c.fetch(ctx, next, min(perPage, c.head.Number-next+1)))
+		for next := from; next <= last || len(pages) > 0; {
+			for ; next <= last && len(pages) < ReadAhead; next += perPage {
+				pages = append(pages, c.fetch(ctx, next, min(perPage, last-next+1)))
 			}
 			p := pages[0]
 			if <-p.done; p.err != nil {

@@ -117,9 +117,14 @@ func (c crypt) decrypt(text, role []byte, into any) error {
 func (c crypt) write(h *header, pieces []piece, random io.Reader) *vault.Write {
 	body := c.encrypt(&pieces, asBody, random)
 	h.Body = sha256.Sum256(body)
+	header := c.encrypt(h, asHeader, random)
+	for len(header) > vault.MaxHeader && len(h.Ancestors) > 0 { // A long cursor takes the place of the oldest.
+		h.Ancestors = h.Ancestors[:len(h.Ancestors)-1]
+		header = c.encrypt(h, asHeader, random)
+	}
 	return &vault.Write{
-		Entry:    vault.Entry{After: h.After, Header: c.encrypt(h, asHeader, random), Body: body, Open: h.Flag == open},
-		KeepFrom: h.Pass.keepFrom(),
+		Entry:    vault.Entry{After: h.After, Header: header, Body: body, Open: h.Flag == open},
+		KeepFrom: h.Pass.keepFrom(h.After.Number + 1),
 	}
 }
 

@@ -20,9 +20,9 @@ type gate struct {
 	door
 
 	// What the running Step has done.
-	writes  *store.Draft
-	fenced  bool
-	emitted []effect
+	writes         *store.Draft
+	fenced, pruned bool
+	emitted        []effect
 
 	// The Shipper's lock guards the rest.
 	journal journal
@@ -33,8 +33,14 @@ type gate struct {
 	needed, lastBinding uint64
 	poked               bool
 	trimAt              time.Time
-	// doubts counts the Steps that have heard of a forgetful vault, and are not on the disk yet.
-	doubts int
+	// storing counts the Steps that must be on the disk before the vault is written to.
+	storing int
+}
+
+// storeFirst makes this Step one of those.
+func (g *gate) storeFirst() {
+	g.storing++
+	g.Env.After(func() { g.shipper.change(func() { g.storing-- }) })
 }
 
 func (g *gate) copy() *store.Draft {
@@ -82,7 +88,7 @@ func (g *gate) Step(events []any) (wake time.Time) {
 	wake = group.Sooner(wake, g.app.Step(events))
 	call, next := g.finish()
 	if call != nil {
-		g.Env.Ahead(func() { g.shipper.call(call) }) // The replica drops it if one of the Step's reads has failed.
+		g.Ahead(func() { g.shipper.call(call) }) // The replica drops it if one of the Step's reads has failed.
 	}
 	return group.Sooner(wake, next)
 }
@@ -132,8 +138,8 @@ func (g *gate) record() (recorded bool) {
 	if g.writes != nil {
 		r.Writes = g.writes.Seal()
 	}
-	first, fenced := g.journal.first.Seq == 0, g.fenced
-	g.writes, g.fenced = nil, false
+	first, fenced, pruned := g.journal.first.Seq == 0, g.fenced, g.pruned
+	g.writes, g.fenced, g.pruned = nil, false, false
 	if s.state == Superseded || r.Writes == nil && !first && !fenced {
 		return false
 	}
@@ -143,7 +149,7 @@ func (g *gate) record() (recorded bool) {
 	}
 	s.seq = max(s.seq+1, uint64(max(0, g.Now().UnixMicro())))
 	g.journal.append(s.seq, r)
-	g.enqueue(&item{group: g.Self(), writes: r.Writes, at: g.journal.last, made: g.Now()})
+	g.enqueue(&item{group: g.Self(), writes: r.Writes, at: g.journal.last, made: g.Now(), prunes: pruned})
 	return true
 }
 
@@ -235,11 +241,11 @@ func (g *gate) mayLeave(e *effect) bool {
 // trim stores what the vault has acknowledged, and returns when it is next due.
 func (g *gate) trim(recorded, released bool) (wake time.Time) {
 	s := g.shipper
-	p := progress{Claim: s.cfg.Claim.ID, Acked: g.journal.acked, Superseded: s.state == Superseded, HubHeard: s.hubHeard, Whole: s.acked.whole, Checked: true}
+	p := progress{Claim: s.cfg.Claim.ID, Acked: g.journal.acked, Superseded: s.state == Superseded, HubHeard: s.hubHeard, Whole: s.acked.protected, Checked: true}
 	switch {
 	case p == g.journal.stored:
 		g.trimAt = time.Time{}
-	case recorded || p.Superseded || due(g.trimAt, g.Now()) && !released:
+	case recorded || p.Superseded || g.journal.stored.Whole && !p.Whole || due(g.trimAt, g.Now()) && !released:
 		g.journal.save(p)
 		g.trimAt = time.Time{}
 	case !g.trimAt.After(g.Now()):

@@ -48,6 +48,9 @@ func (s script) Step(events []any) (never time.Time) {
 			case ok && reflect.DeepEqual(keyed.Request, &op.Pay{Key: underWay}):
 			case ok && keyed.Refusal != nil:
 				e.Reply(&op.Refused{Error: keyed.Refusal})
+			case s.device.handle != nil:
+				s.device.handle(s.env, e.Request)
+				fallthrough
 			default:
 				e.Reply(&op.Done{})
 			}
@@ -87,6 +90,15 @@ func (b *bench) read() (*Copy, error) {
 	return c, c.Read(b.ctx)
 }
 
+// look returns the head, whether or not that has a state.
+func (b *bench) look() *Copy {
+	c := &Copy{Vault: b, Ring: b.ring}
+	if err := c.Look(b.ctx, false); !NoState(err) {
+		require.NoError(b, err)
+	}
+	return c
+}
+
 func (b *bench) mustRead() *Copy {
 	c, err := b.read()
 	require.NoError(b, err)
@@ -101,6 +113,10 @@ type device struct {
 	groups [groups]*grouptest.Group
 	calls  []pendingCall
 	heard  []recovery.VaultNews
+	// handle, if set, is shown each request that is not refused.
+	handle func(group.Env, any)
+	// leaves is for Config.Leave.
+	leaves bool
 	// badRead is the number of the one among its reads that fails.
 	reads, badRead int
 }
@@ -130,7 +146,7 @@ func (b *bench) enrolled() *device {
 }
 
 func (d *device) newShipper() {
-	d.Shipper = New(Config{Ring: d.ring, Claim: d.claim, Token: d.vault.Token, Call: func(request any, done func(*vault.Head, error)) {
+	d.Shipper = New(Config{Ring: d.ring, Claim: d.claim, Token: d.vault.Token, Leave: d.leaves, Call: func(request any, done func(*vault.Head, error)) {
 		d.calls = append(d.calls, pendingCall{request, done})
 	}})
 }

@@ -48,9 +48,9 @@ type progress struct {
 	Superseded bool     `cbor:"3,keyasint,omitzero"`
 	// HubHeard says that the hub has agreed with the restored channels, or that the user has given up on it.
 	HubHeard bool `cbor:"4,keyasint,omitzero"`
-	// Whole says that the vault had all the rows by then.
+	// Whole says that the wallet was protected by then.
 	Whole bool `cbor:"5,keyasint,omitzero"`
-	// Checked is false in format 9, where Whole could hide a hole.
+	// Checked is false in format 9, where Whole could hide a hole, and Superseded stand for ErrOccupied.
 	Checked bool `cbor:"6,keyasint,omitzero"`
 }
 
@@ -64,6 +64,8 @@ type item struct {
 	// passed says that its Step has passed the replica's gate. So its reads were sound, and the vault is never ahead of the disk.
 	passed bool
 	made   time.Time
+	// prunes says that the record has deleted history.
+	prunes bool
 }
 
 func journalKey(seq uint64) []byte {

@@ -2,10 +2,12 @@ package shipping
 
 import (
 	"bytes"
+	"cmp"
 
 	"harborlane.example/spliced/internal/cluster/store"
 	"harborlane.example/spliced/internal/contract/group"
 	"harborlane.example/spliced/internal/contract/keyspace"
+	"harborlane.example/spliced/internal/keeper/vault"
 )
 
 // A run may be too short to upload a snapshot. So slices of rows travel among the records, each as of the record before
@@ -33,27 +35,43 @@ type pass struct {
 	Owed int `cbor:"5,keyasint,omitzero"`
 	// Checked is the first entry of format 10, or zero. An earlier slice may have left out the rows after a failed read.
 	Checked uint64 `cbor:"6,keyasint,omitzero"`
+	// Size counts the bytes of the whole pass's slices, and Copied those of the pass under way. Format 9 counted none.
+	Size   int64 `cbor:"7,keyasint,omitzero"`
+	Copied int64 `cbor:"8,keyasint,omitzero"`
+	// Stale is set only while Whole is zero.
+	Stale *staleState `cbor:"9,keyasint,omitempty"`
+	// Pruned is the last entry in which history was deleted. An earlier pass has room to give back.
+	Pruned uint64 `cbor:"10,keyasint,omitzero"`
 }
 
 // sound reports whether the entries are known to have every row.
 func (p *pass) sound() bool { return p.Checked != 0 && p.Whole >= p.Checked }
 
-func (p *pass) keepFrom() uint64 {
-	if p.Whole == 0 {
-		return p.Began
+// keepFrom returns the first entry that a restore could need, given the newest.
+func (p *pass) keepFrom(newest uint64) uint64 {
+	if p.Stale != nil {
+		return p.Stale.From
 	}
-	return p.Whole
+	return cmp.Or(p.Whole, p.Began, newest)
 }
 
-// sliceSize is zero unless a slice is due.
-func (p *pass) sliceSize() int {
+// staleState is a whole state from before a vault lost entries. The entries after it do not continue it.
+type staleState struct {
+	From uint64         `cbor:"1,keyasint"`
+	To   vault.Position `cbor:"2,keyasint"`
+	// Written is as in its last header.
+	Written int64 `cbor:"3,keyasint"`
+}
+
+// refill returns the pass with which a head that has gone back is filled anew. Until that is whole, a new device can have the old state.
+func (h *head) refill() pass {
 	switch {
-	case !p.sound():
-		return maxSlice
-	case p.Owed < minSlice:
-		return 0
+	case h.Flag == left:
+		return pass{}
+	case h.Pass.Whole == 0:
+		return pass{Stale: h.Pass.Stale}
 	}
-	return min(p.Owed, maxSlice)
+	return pass{Stale: &staleState{h.Pass.Whole, h.Position, h.Written}}
 }
 
 // sliceEnd has the key after a slice's last, which is nil at the end of its group.
@@ -62,12 +80,13 @@ type sliceEnd struct{ next []byte }
 // advance takes a slice whose last byte is in the entry.
 func (p *pass) advance(slice *item) {
 	p.Owed, p.From = max(0, p.Owed-len(slice.writes)), slice.slice.next
+	p.Copied += int64(len(slice.writes))
 	switch {
 	case p.From != nil:
 	case p.Group+1 < groups:
 		p.Group++
 	default:
-		*p = pass{Whole: p.Began, Checked: p.Checked}
+		*p = pass{Whole: p.Began, Checked: p.Checked, Size: p.Copied, Pruned: p.Pruned}
 	}
 }
 

@@ -49,7 +49,7 @@ func (s *Shipper) Expect() { s.change(func() { s.active = true }) }
 func (s *Shipper) AskedToSeal() { s.change(func() { s.asked, s.checking = true, true }) }
 
 // Seal has all records written at once and, outside the foreground, the head sealed. Status.MayStop says when that is
-// done. With final, the head is sealed in any case and stays so.
+// done, and the vault has all the rows. With final, the head is sealed in any case and stays so, and an upload may be left unfinished.
 func (s *Shipper) Seal(final bool) {
 	s.change(func() {
 		s.active, s.activeUntil, s.stopping = false, time.Time{}, s.stopping || final
@@ -63,7 +63,13 @@ func (s *Shipper) Seal(final bool) {
 }
 
 func (s *Shipper) mayStop() bool {
-	return s.state == Attached && !s.flushing() && (s.acked.sealed || s.foreground && !s.stopping)
+	switch {
+	case s.state != Attached || s.flushing():
+		return false
+	case s.stopping:
+		return s.acked.sealed
+	}
+	return s.acked.whole && (s.acked.sealed || s.foreground)
 }
 
 func (s *Shipper) flushing() bool {
@@ -113,10 +119,7 @@ func (s *Shipper) runAhead(g *gate, e *effect) bool {
 // flagFor chooses an entry's flag. Nothing runs ahead from the moment at which a seal is cut.
 func (s *Shipper) flagFor(h *header) flag {
 	lacking := slices.ContainsFunc(s.gates[:], func(g *gate) bool { return h.Positions[g.Self()].Seq < g.needed })
-	switch {
-	case s.cfg.Leave && s.holdsRun(h):
-		return left
-	case s.wantsOpen || lacking:
+	if s.wantsOpen || lacking {
 		return open
 	}
 	s.headOpen = false

@@ -61,7 +61,7 @@ const (
 // Status is a Shipper's at one moment.
 type Status struct {
 	State State
-	// Protected says that the vault has all the rows, and Sealed that a restore from it would be exact.
+	// Protected says that a new device could restore all the rows, and Sealed that this would be exact.
 	Protected, Sealed bool
 	// MayStop says that all is done that Seal has asked for.
 	MayStop bool
@@ -71,8 +71,8 @@ type Status struct {
 	AwaitsHub bool
 	// Refilled says that the vault was found to have lost entries, in this run.
 	Refilled bool
-	// NearQuota says that the entries take over half of what the vault allows. They can double before the next trimming.
-	NearQuota bool
+	// NearQuota says that the rows take over half of what the vault's quota allows them, and Full that no invoice or payment is made.
+	NearQuota, Full bool
 	// Failing says that the last call has failed.
 	Failing bool
 	// Trouble says why the State is not Attached.
@@ -84,6 +84,8 @@ func (s Status) Alarm() string {
 	switch {
 	case s.State >= Detached:
 		return s.Trouble
+	case s.Full:
+		return errFull.Message
 	case s.NearQuota:
 		return "the wallet is near its vault's quota, at which payments would stop; prune its history, or move to another vault"
 	case s.Refilled:
@@ -149,11 +151,12 @@ func (s *Shipper) join(g *gate, unacked []*item) {
 	s.flushTo[g.Self()] = min(s.flushTo[g.Self()], g.journal.last.Seq)
 	g.needed = g.journal.last.Seq // The last run may have been ahead.
 	s.hubHeard = s.hubHeard || g.journal.stored.HubHeard
-	if g.Self() == shard {
-		s.news.Restored = s.cfg.Claim.Restored && !g.journal.stored.HubHeard
+	stored := g.journal.stored
+	if g.Self() == shard { // Its Step is the one that has stored a loss before the vault is written to.
+		s.news.Restored = s.cfg.Claim.Restored && !stored.HubHeard
+		s.acked.protected = s.state != Superseded && (s.acked.protected || stored.Whole && stored.Checked)
 	}
-	s.acked.whole = s.state != Superseded && (s.acked.whole || g.journal.stored.Whole && g.journal.stored.Checked)
-	if g.journal.stored.Superseded {
+	if stored.Superseded && (stored.Checked || s.cfg.Claim.Restored || stored.Acked.Seq > 0) {
 		s.supersede()
 	}
 }
@@ -207,9 +210,9 @@ func (s *Shipper) publish() {
 
 func (s *Shipper) status() Status {
 	return Status{
-		State: s.state, Protected: s.acked.whole, Sealed: s.acked.whole && s.acked.sealed, MayStop: s.mayStop(),
-		MayDial: s.admitsLinks() && !s.checking, AwaitsHub: !s.hubHeard, Refilled: s.refilled, NearQuota: s.acked.nearQuota, Failing: s.trouble != nil && !s.enrols,
-		Trouble: s.describeTrouble(),
+		State: s.state, Protected: s.acked.protected, Sealed: s.acked.protected && s.acked.sealed, MayStop: s.mayStop(),
+		MayDial: s.admitsLinks() && !s.checking, AwaitsHub: !s.hubHeard, Refilled: s.refilled, NearQuota: s.acked.nearQuota, Full: s.acked.full,
+		Failing: s.trouble != nil && !s.enrols, Trouble: s.describeTrouble(),
 	}
 }
 
@@ -221,6 +224,8 @@ func (s *Shipper) describeTrouble() string {
 		return ""
 	case s.state == Superseded:
 		return "another device has taken over this wallet; to use it here, restore it afresh"
+	case s.atQuota:
+		return fmt.Sprintf("the node cannot write to its vault: %v; prune its history, or move to another vault", s.trouble)
 	case s.trouble != nil:
 		return fmt.Sprintf("the node cannot write to its vault: %v", s.trouble)
 	}

@@ -43,6 +43,8 @@ type uplink struct {
 	// checking has the head read again. That follows the end of each link, since a successor's connection to the hub causes one.
 	checking bool
 	enrols   bool
+	// atQuota says that the last write has found the quota used up, and afresh that the user has pruned since.
+	atQuota, afresh bool
 	// unansweredSince is zero while the vault owes no answer.
 	unansweredSince, retryAt, pollAt time.Time
 	retryAfter                       time.Duration
@@ -52,6 +54,7 @@ type uplink struct {
 type head struct {
 	vault.Position
 	header
+	room
 	// sent counts the bytes of the queue's first unsent item that the entries hold.
 	sent int
 	// rolledBack is as the vault has said.
@@ -59,7 +62,7 @@ type head struct {
 }
 
 // acknowledged is what the last acknowledged entry says. A seal no longer counts once an open entry has been sent.
-type acknowledged struct{ whole, sealed, nearQuota bool }
+type acknowledged struct{ whole, protected, sealed, nearQuota, full bool }
 
 // flight is a call.
 type flight struct {
@@ -112,6 +115,9 @@ func (s *Shipper) answered(now time.Time) {
 
 // fail leaves the outcome of a write open. The head shows it, so no write has to be stored or repeated.
 func (s *Shipper) fail(now time.Time, err error) {
+	if errors.Is(err, link.OverQuota) && s.head != nil {
+		s.atQuota = !s.head.exceeded()
+	}
 	s.head, s.trouble, s.enrols = nil, err, s.enrols || errors.Is(err, link.NotEnrolled)
 	if s.enrols {
 		s.acked = acknowledged{}
@@ -126,11 +132,19 @@ func (s *Shipper) meet(now time.Time, f *flight) {
 	case errors.Is(err, errSuperseded):
 		s.supersede()
 		s.cfg.Log.Warn("another device has taken over this wallet, so this one only watches the chain")
+	case errors.Is(err, ErrOccupied):
+		if s.fail(now, err); s.state != Detached {
+			s.enter(Detached)
+			s.cfg.Log.Warn("the node cannot enrol, and takes no change", "error", err)
+		}
 	case err != nil:
 		s.fail(now, err)
 	default:
 		s.queue = slices.DeleteFunc(s.queue, func(i *item) bool { return i.slice != nil })
 		s.head, s.judged, s.mustWrite, s.headOpen, s.enrols = h, true, true, false, false
+		if s.afresh {
+			s.startAfresh(h)
+		}
 		if f.next != nil { // A vault that turns every write away must not be called without a pause.
 			s.retryAt = now.Add(minRetry)
 		}
@@ -140,8 +154,9 @@ func (s *Shipper) meet(now time.Time, f *flight) {
 // acknowledge also covers all earlier entries.
 func (s *Shipper) acknowledge(now time.Time, f *flight) {
 	h := f.next
-	s.head, s.mustWrite = h, false
-	s.acked = acknowledged{whole: h.Pass.sound(), sealed: h.Flag == sealed, nearQuota: f.answer.Bytes > f.answer.Quota/2}
+	s.head, s.mustWrite, h.room = h, false, roomOf(f.answer)
+	s.acked = acknowledged{whole: h.Pass.sound(), protected: h.restorable(), sealed: h.Flag == sealed, nearQuota: h.nearQuota(), full: h.full()}
+	s.atQuota, s.afresh = false, false
 	s.headOpen = h.Flag == open && s.holdsRun(&h.header)
 	for i, g := range s.gates {
 		g.journal.acked = h.Positions[i]
@@ -177,6 +192,10 @@ func (s *Shipper) send(env group.Env) (f *flight, wake time.Time) {
 		f = &flight{request: &vault.Enrol{Token: s.cfg.Token}}
 	case s.head == nil:
 		f = &flight{request: &vault.GetHead{}}
+	case s.cfg.Leave && slices.ContainsFunc(s.queue, func(i *item) bool { return !i.passed }):
+		return nil, wake
+	case s.cfg.Leave:
+		f = s.farewell(env)
 	default:
 		items := s.ready()
 		writeAt := s.writeAt(items, now)
@@ -226,7 +245,7 @@ func (s *Shipper) writeAt(items []*item, now time.Time) (never time.Time) {
 	switch {
 	case s.storingDoubt(), next >= 0 && (len(items) == 0 || s.queue[next].slice != nil): // Its passing brings another Step, for a slice at once.
 		return never
-	case s.mustWrite || s.wantsOpen != (s.head.Flag == open) || len(items) > 0 && !s.head.Pass.sound():
+	case s.mustWrite || s.wantsOpen != (s.head.Flag == open) || len(items) > 0 && s.head.hurried():
 		return now
 	case oldest < 0: // A slice waits for a record.
 		return never
@@ -236,24 +255,46 @@ func (s *Shipper) writeAt(items []*item, now time.Time) (never time.Time) {
 	return items[oldest].made.Add(writeWithin) // That is long past for the records of an earlier run.
 }
 
-// cut makes the write of as many items as fit.
-func (s *Shipper) cut(items []*item, env group.Env) *flight {
+// farewell makes the write that leaves the vault. It replaces all entries, so it needs no room. It names this run's
+// records, so a copy of the directory finds itself superseded.
+func (s *Shipper) farewell(env group.Env) *flight {
 	h := *s.head
-	f := &flight{next: &h}
+	h.Flag, h.Pass = left, pass{}
+	for i, g := range s.gates {
+		h.Positions[i] = g.journal.last
+	}
+	return &flight{request: s.write(&h, nil, env), next: &h}
+}
+
+// write returns the request that makes h the next head, and fills in what every head has.
+func (s *Shipper) write(h *head, pieces []piece, env group.Env) *vault.Write {
 	h.After, h.Claim, h.Ancestors, h.Written = s.head.Position, s.cfg.Claim.ID, s.cfg.Claim.Ancestors, env.Now().Unix()
 	h.Lineage = Lineage{Imprint: s.cfg.Imprint, Rollbacks: env.Rollbacks(), Birth: s.cfg.Birth}
-	h.Pass.Owed, h.Pass.Checked = h.Pass.Owed+entryCost, cmp.Or(h.Pass.Checked, h.After.Number+1)
+	s.acked.sealed = s.acked.sealed && h.Flag == sealed
+	write := s.crypt.write(&h.header, pieces, env.Rand())
+	h.Position, write.Unaware, h.rolledBack = write.Position(), !h.rolledBack, false
+	return write
+}
+
+// cut makes the write of as many items as fit.
+func (s *Shipper) cut(items []*item, env group.Env) *flight {
+	h, number := *s.head, s.head.Number+1
+	f := &flight{next: &h}
+	h.Pass.Owed, h.Pass.Checked = h.Pass.Owed+entryCost, cmp.Or(h.Pass.Checked, number)
+	if h.cramped() {
+		h.Pass.Stale = nil
+	}
 	var pieces []piece
-	for room := maxEntry; len(items) > 0 && room > 0; items = items[1:] {
+	for space := maxEntry; len(items) > 0 && space > 0; items = items[1:] {
 		i := items[0]
 		if i.slice != nil && h.Pass.Began == 0 {
-			h.Pass.Began = h.After.Number + 1
+			h.Pass.Began = number
 		}
-		end := min(len(i.writes), h.sent+room)
+		end := min(len(i.writes), h.sent+space)
 		if end > 0 {
 			pieces = append(pieces, piece{Group: i.group, Offset: h.sent, More: end < len(i.writes), Data: i.writes[h.sent:end]})
 		}
-		room, h.sent = room-(end-h.sent), end
+		space, h.sent = space-(end-h.sent), end
 		switch {
 		case end < len(i.writes):
 			continue
@@ -262,21 +303,21 @@ func (s *Shipper) cut(items []*item, env group.Env) *flight {
 			h.Pass.advance(i)
 		default:
 			h.Positions[i.group], h.Pass.Owed = i.at, h.Pass.Owed+len(i.writes)
+			if i.prunes {
+				h.Pass.Pruned = number
+			}
 		}
 		h.sent = 0
 	}
 	h.Flag = s.flagFor(&h.header)
-	s.acked.sealed = s.acked.sealed && h.Flag == sealed
-	write := s.crypt.write(&h.header, pieces, env.Rand())
-	write.Unaware, h.rolledBack = !h.rolledBack, false
-	f.request, h.Position = write, write.Position()
+	f.request = s.write(&h, pieces, env)
 	return f
 }
 
 // sliceDue returns the size of the slice that a group is to cut now, or zero.
 func (s *Shipper) sliceDue(index group.Index) int {
-	if s.head == nil || s.state >= Superseded || s.head.Pass.Group != index || slices.ContainsFunc(s.queue, func(i *item) bool { return i.slice != nil }) {
+	if s.head == nil || s.cfg.Leave || s.state >= Superseded || s.head.Pass.Group != index || slices.ContainsFunc(s.queue, func(i *item) bool { return i.slice != nil }) {
 		return 0
 	}
-	return s.head.Pass.sliceSize()
+	return s.head.sliceSize()
 }

@@ -7,6 +7,7 @@ package vault
 import (
 	"crypto/sha256"
 	"encoding/binary"
+	"time"
 
 	"harborlane.example/spliced/internal/keeper/link"
 )
@@ -87,6 +88,8 @@ type Write struct {
 	KeepFrom uint64 `cbor:"2,keyasint,omitzero"`
 	// Unaware has a head that is RolledBack turn the entry away, so that no writer clears that without having seen it.
 	Unaware bool `cbor:"3,keyasint,omitzero"`
+	// Claims marks a new device's first entry, which has no rows. It ends a hold, and a full quota does not keep it out.
+	Claims bool `cbor:"4,keyasint,omitzero"`
 }
 
 // Read is answered with Entries.
@@ -103,7 +106,14 @@ type Entries struct {
 
 // AskToSeal is a new device's call, which is answered with the Head. If that is open, the vault passes the message on as a
 // notice to the wallet's connections, and raises a wake.
-type AskToSeal struct{}
+type AskToSeal struct {
+	// Hold has writes refused as busy for HoldFor, but for a claim and for the seal of an open head. A claim must name the
+	// head, so a device that keeps writing could otherwise keep its successor out.
+	Hold bool `cbor:"1,keyasint,omitzero"`
+}
+
+// HoldFor lets a new device wait for a seal, read the last entries and claim, over a slow link.
+const HoldFor = 10 * time.Second
 
 // GetMark is answered with one machine's Mark.
 type GetMark struct {

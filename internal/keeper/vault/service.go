@@ -49,6 +49,11 @@ func (s *Service) Call(ctx context.Context, caller curve.Point, request any) (an
 		entries, err := s.Store.Entries(ctx, caller, r.From, cmp.Or(r.Count, math.MaxUint32), MaxBody)
 		return &Entries{entries}, err
 	case *AskToSeal:
+		if r.Hold {
+			if err := s.hold(ctx, a); err != nil {
+				return nil, err
+			}
+		}
 		head := s.head(a)
 		if (head.Open || head.RolledBack) && s.OnAskToSeal != nil {
 			s.OnAskToSeal(ctx, caller, a.Account)
@@ -108,36 +113,62 @@ func (s *Service) write(ctx context.Context, a *account, w *Write) (*Head, error
 	if w.KeepFrom > at.Number {
 		return nil, link.Invalid.Errorf("a write cannot delete its own entry")
 	}
+	err := s.update(ctx, a, func(c *Change) (bool, error) {
+		switch {
+		case a.Head.Position == at: // A commit can be visible before it is durable, so a repeat is acknowledged only after writing again.
+			return true, nil
+		case a.Head.Position != w.After, w.Unaware && s.head(a).RolledBack:
+			return false, nil
+		case s.held(a, w):
+			return false, link.Busy.Errorf("a new device is restoring this wallet")
+		}
+		return true, s.extend(ctx, a, w, at, c)
+	})
+	if err != nil {
+		return nil, err
+	}
+	return s.head(a), nil
+}
+
+// update commits the change that fill makes, if any, and leaves the result in a. It begins again if the head has moved.
+func (s *Service) update(ctx context.Context, a *account, fill func(*Change) (commit bool, _ error)) error {
 	for {
 		change := Change{Was: a.Head.Position, Account: a.Account}
-		switch a.Head.Position {
-		case w.After:
-			if head := s.head(a); head.RolledBack && w.Unaware {
-				return head, nil
-			}
-			if err := s.extend(ctx, a, w, at, &change); err != nil {
-				return nil, err
-			}
-		case at: // A commit can be visible before it is durable, so a repeat is acknowledged only after writing again.
-		default:
-			return s.head(a), nil
+		if commit, err := fill(&change); err != nil || !commit {
+			return err
 		}
 		if err := s.pace(&change.Account); err != nil {
-			return nil, err
+			return err
 		}
-		err := s.Store.Commit(ctx, a.id, change)
-		if err == nil {
+		if err := s.Store.Commit(ctx, a.id, change); !errors.Is(err, ErrMoved) {
 			a.Account = change.Account
-			return s.head(a), nil
+			return err
 		}
-		if !errors.Is(err, ErrMoved) {
-			return nil, err
+		moved, err := s.load(ctx, a.id)
+		if err != nil {
+			return err
 		}
-		if a, err = s.load(ctx, a.id); err != nil {
-			return nil, err
-		}
+		*a = *moved
 	}
 }
+
+// hold is undone by a write that had read the account before it. The claim then misses the head, and its device asks again.
+func (s *Service) hold(ctx context.Context, a *account) error {
+	return s.update(ctx, a, func(c *Change) (bool, error) {
+		c.Account.HeldUntil = s.Now().Add(HoldFor).UnixNano()
+		return true, nil
+	})
+}
+
+// held ignores a hold that only a wrong clock can have made.
+func (s *Service) held(a *account, w *Write) bool {
+	left, head := time.Duration(a.HeldUntil-s.Now().UnixNano()), s.head(a)
+	seals := !w.Open && (head.Open || head.RolledBack)
+	return left > 0 && left <= 2*HoldFor && !w.Claims && !seals
+}
+
+// maxOverdrafts bounds what claims can add to a full quota, at 36 kB.
+const maxOverdrafts = 16
 
 // extend fills in the change that makes an entry the head.
 func (s *Service) extend(ctx context.Context, a *account, w *Write, at Position, c *Change) error {
@@ -152,8 +183,17 @@ func (s *Service) extend(ctx context.Context, a *account, w *Write, at Position,
 		}
 		head.Bytes -= freed
 	}
-	if head.Bytes > s.Quota.Bytes && head.Bytes > a.Head.Bytes {
+	switch {
+	case head.Bytes <= s.Quota.Bytes:
+		c.Account.Overdrafts = 0
+	case head.Bytes <= a.Head.Bytes:
+	case w.Claims && len(w.Body) <= MaxHeader && a.Overdrafts < maxOverdrafts:
+		c.Account.Overdrafts++
+	default:
 		return link.OverQuota.Errorf("the wallet has %d bytes in the vault, and may have %d", a.Head.Bytes, s.Quota.Bytes)
+	}
+	if w.Claims {
+		c.Account.HeldUntil = 0
 	}
 	c.Account.Head, c.Account.Rollback, c.Entry, c.DeleteFrom = head, a.rollback, &w.Entry, a.Head.First
 	return nil

@@ -48,6 +48,7 @@ func TestEveryStoreKeepsTheRules(t *testing.T) {
 				"repeats":            aRepeatChangesNothing,
 				"reads":              entriesAreReadInPagesAndTrimmed,
 				"bytes":              aFullWalletCanOnlyShrink,
+				"claims":             aClaimIsKeptOutNeitherByWritesNorByTheQuota,
 				"rate":               writesArePaced,
 				"rollbacks":          aRollbackLastsUntilTheNextEntry,
 				"marks":              eachMachineHasAMark,
@@ -116,6 +117,39 @@ func oneOfManyWritersExtendsAHead(t *testing.T, s *vault.Service) {
 		all.Wait()
 		require.EqualValues(t, 1, winners.Load())
 	}
+}
+
+func aClaimIsKeptOutNeitherByWritesNorByTheQuota(t *testing.T, s *vault.Service) {
+	now := time.Now()
+	s.Now = func() time.Time { return now }
+	w := vaulttest.Enrolled(t, s)
+	next := func(open, claims bool) *vault.Write {
+		write := vaulttest.After(w.Head().Position, 1)
+		write.Open, write.Claims = open, claims
+		return write
+	}
+	takes := func(write *vault.Write) { require.Equal(t, write.Position(), w.Ask(write).Position) }
+	takes(next(true, false))
+	w.Ask(&vault.AskToSeal{Hold: true})
+	refused(w, link.Busy, next(true, false))
+	takes(next(false, false))
+	refused(w, link.Busy, next(false, false))
+	takes(next(false, true))
+	takes(next(true, false))
+
+	w.Ask(&vault.AskToSeal{Hold: true})
+	now = now.Add(vault.HoldFor)
+	takes(next(true, false))
+
+	s.Quota.Bytes = w.Head().Bytes
+	refused(w, link.OverQuota, next(false, false))
+	large := next(false, true)
+	large.Body = make([]byte, 2*vault.MaxHeader)
+	refused(w, link.OverQuota, large)
+	for range 16 {
+		takes(next(false, true))
+	}
+	refused(w, link.OverQuota, next(false, true))
 }
 
 func aRepeatChangesNothing(t *testing.T, s *vault.Service) {

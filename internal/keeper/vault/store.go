@@ -20,6 +20,10 @@ type Account struct {
 	Rollback Rollback `cbor:"3,keyasint"`
 	// PaidUntil paces its writes. Each moves it on, in Unix nanoseconds, and it may be only so far ahead of the clock.
 	PaidUntil int64 `cbor:"4,keyasint"`
+	// HeldUntil ends a new device's hold, in Unix nanoseconds.
+	HeldUntil int64 `cbor:"5,keyasint,omitzero"`
+	// Overdrafts counts the claims that have passed the quota, since the last write that was within it.
+	Overdrafts uint8 `cbor:"6,keyasint,omitzero"`
 }
 
 // Rollback names a declared rollback. It is random, since a count that is restored could come round to one that a head was written under.

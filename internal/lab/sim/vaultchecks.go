@@ -26,7 +26,7 @@ func (n *node) readVault() {
 	if t.kept == nil {
 		t.kept = &shipping.Copy{Vault: caller{n}, Ring: n.ring}
 	}
-	if err := t.kept.Look(context.Background(), false); shipping.NoState(err) {
+	if err := t.kept.Look(context.Background(), false); shipping.NoState(err) || t.kept.RolledBack() { // The second is a refill under way.
 		t.kept = nil
 		return
 	} else if err != nil {
