@@ -10,7 +10,7 @@ output that it takes, so it competes for no coin. Two machines that both publish
 
 **Whose rules.** The first plan was the tower's shape: match scripts, and build on `claim` and `sweep`. But the tower punishes one script. A hub must also find HTLCs in the penalty history, know three key schemes,
 and price HTLC penalties from a shared pool. That would have been a second copy of `recognise.go`, `search.go` and `fee.go`. So `breach` gives blocks to a real `onchain.Monitor`, made from the rows as a freeze would make it,
-and calls `Punish` in place of `Act`. `Punish` is 15 lines, and is the only thing that keeps other transactions from being published.
+and calls `Punish` in place of `Act`. `Punish` is the only thing that keeps other transactions from being published.
 
 **When to watch.** There are at least five ways in which a shard stops reading: no leader, a wait for an override, leaders that fail one after another, an overridden leader that waits for other groups,
 and a leader that cannot commit. A list of them would miss the sixth. They all leave the stored block cursor where it is, so that is the test. A healthy shard stores it every 16 blocks, which makes the test slow.
@@ -29,9 +29,15 @@ fail every 5 s, and would reset the bids. So a new pass begins only a minute aft
 
 **Where it pays.** The wallet is another group, so a channel with no script yet pays the first change address, as a leader does when the wallet is silent. The books already knew that address. A Monitor did not count it as swept, and now does.
 
+**Claims.** A payer could close, wait, and take back a payment that the hub had passed on ([the bug](bugs/unlisted-31-a-shard-with-no-leader-claims-no-htlc.md)). A claim by preimage is as safe as a penalty, so `Punish` makes those too.
+The hard part is the preimage. The payee's shard may have it in a letter that cannot be delivered, or the payee may show it on chain. One could take any preimage with the right hash. But the hub may have failed a second HTLC of that hash, and would then keep a customer's money.
+So a preimage counts only if its letter or its offered HTLC names the incoming one. The letters are searched only while some close lacks a preimage, once for each block.
+
 ## What it does not do
 
-- It claims no HTLC and sweeps no balance of the hub's own. A preimage claim would be safe too, but a forward's preimage may be on another shard, and the timeouts need coins.
+- It sweeps no balance of the hub's own, which has no deadline, and times out no HTLC. A timeout from an old state could take back what was paid.
+- It does not ask other machines for preimages. One that is only on a shard of which this machine has no replica is missed.
+- It may claim by a record that was never committed. If that had settled an invoice, the hub then has the money of an invoice that it calls unpaid.
 - Bids are in memory. After a restart a penalty starts again at the market, and the mempool keeps the dearer one.
 - A machine that lacks the secret can do nothing. With a majority lost, the survivor may lack the last records.
 

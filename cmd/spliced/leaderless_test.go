@@ -1,6 +1,8 @@
 package main
 
 import (
+	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 
@@ -90,5 +92,18 @@ func TestALoneHubThatAnUndecodableRowStopsPunishesACheat(t *testing.T) {
 	clitest.SpoilRow(keyspace.RecoveryHistory, hub)
 	balance := cheat.Publish()
 	refuses(hub, "record is unreadable", "run")
+	w.MinePenalty(balance)
+}
+
+func TestALoneHubThatDamageKeepsFromStartingPunishesACheat(t *testing.T) {
+	t.Parallel()
+	w := clitest.NewWorld(t)
+	hub := w.InitNode("hub", 1, "--hub", "--shards", "1", "--listen", clitest.FreeAddrs(1))[0]
+	clitest.Start(hub)
+	cheat := clitest.NewCheat(hub)
+	hub.Kill()
+	require.NoError(t, os.WriteFile(filepath.Join(hub.Dir, "data", "FORMAT"), []byte("rot"), 0o600))
+	balance := cheat.Publish()
+	refuses(hub, "FORMAT file is unreadable", "run")
 	w.MinePenalty(balance)
 }

@@ -8,7 +8,6 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
-	"syscall"
 	"time"
 
 	"harborlane.example/spliced/internal/app/api"
@@ -79,9 +78,7 @@ func (s Setup) Start(ctx context.Context, log *slog.Logger, observer op.Observer
 		if d.listener != nil {
 			d.listener.Close()
 		}
-		if errors.Is(err, syscall.ENOSPC) {
-			s.PunishOnce(ctx, log)
-		}
+		s.PunishOnce(ctx, log)
 		return nil, err
 	}
 	return d, nil

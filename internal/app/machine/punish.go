@@ -23,13 +23,12 @@ const chainPatience = 30 * time.Second
 
 var errChainSilent = errors.New("the chain server does not answer")
 
-// PunishOnce is for a hub machine that cannot run. It reads the chain up to the tip, and publishes the penalties that its disk
+// PunishOnce is for a hub machine that cannot run. It reads the chain up to the tip, and publishes the penalties and claims that its disk
 // allows. It writes nothing. So a machine that fails at every start still punishes cheats, as long as something restarts it.
 func (s Setup) PunishOnce(ctx context.Context, log *slog.Logger) {
-	if s.Config.Role != config.Hub {
+	if s.Config.Role != config.Hub || ctx.Err() != nil {
 		return
 	}
-	log.Warn("this machine cannot run, so it looks for revoked commitments before it exits")
 	if err := s.punishOnce(ctx, log); err != nil {
 		log.Warn("cannot look for revoked commitments", "error", err)
 	}
@@ -43,6 +42,10 @@ func (s Setup) punishOnce(ctx context.Context, log *slog.Logger) error {
 		return err
 	}
 	defer disk.Close()
+	log.Warn("this machine cannot run, so it looks for revoked commitments before it exits")
+	if disk.Incomplete != nil {
+		log.Error("it goes by the part of its disk that it can read, and may miss some", "error", disk.Incomplete)
+	}
 	server, err := DialChain(ctx, s.Config, log)
 	if err != nil {
 		return err

@@ -14,9 +14,11 @@ import (
 type Stopped struct {
 	// Groups lists those that the directory has.
 	Groups []GroupID
-	dir    *store.Directory
-	db     *store.DB
-	core   *core.Core
+	// Incomplete says why some of their last records, or some groups, could not be read.
+	Incomplete error
+	dir        *store.Directory
+	db         *store.DB
+	core       *core.Core
 }
 
 // OpenStopped locks the directory, and replays its log in memory.
@@ -40,10 +42,8 @@ func OpenStopped(cfg Config) (*Stopped, error) {
 		}
 		return s.core.Replay(change)
 	})
-	if err != nil {
-		return nil, errors.Join(err, s.Close())
-	}
 	s.Groups = s.core.LoadAll()
+	s.Incomplete = errors.Join(err, db.Err())
 	return s, nil
 }
 

@@ -18,8 +18,8 @@ import (
 	"harborlane.example/spliced/internal/protocol/breach"
 )
 
-// This file runs each hub machine's breach.Watcher, and has its two rules. It publishes only penalties. And while any
-// machine with a current disk runs, a revoked commitment is punished, whether or not its shard has a leader.
+// This file runs each hub machine's breach.Watcher, and has its two rules. It publishes only penalties, and claims of HTLCs whose payees have
+// been paid. And while any machine with a current disk runs, it does both, whether or not the shard has a leader.
 
 func (l *life) watchForBreaches() {
 	if l.node != l.hub || l.unguarded {
@@ -89,6 +89,11 @@ func (s watcherSource) Next(after chain.Cursor, deliver func(*chain.Block)) {
 }
 
 func (s watcherSource) Broadcast(tx *wire.MsgTx, done func(error)) {
+	if s.claimsPaidHTLC(tx) {
+		s.count("claims offered without a leader")
+		s.source.Broadcast(tx, done)
+		return
+	}
 	if len(tx.TxIn) == 0 || slices.ContainsFunc(tx.TxIn, func(in *wire.TxIn) bool {
 		return !s.descendsFromRevoked(in.PreviousOutPoint) || !bolt3.IsPenalty(in.Witness)
 	}) {
@@ -96,6 +101,16 @@ func (s watcherSource) Broadcast(tx *wire.MsgTx, done func(error)) {
 	}
 	s.count("penalties offered without a leader")
 	s.source.Broadcast(tx, done)
+}
+
+// claimsPaidHTLC reports whether a transaction only spends the HTLC of a payment that its payee has taken, or may have.
+func (w *world) claimsPaidHTLC(tx *wire.MsgTx) bool {
+	if len(tx.TxIn) != 1 {
+		return false
+	}
+	preimage, shown := bolt3.PreimageIn(tx.TxIn[0].Witness)
+	p := w.byHash[preimage.Hash()]
+	return shown && p != nil && p.intent <= holdThenSettle
 }
 
 // descendsFromRevoked reports whether an output is that of a commitment which its owner has revoked, or of its second stage.

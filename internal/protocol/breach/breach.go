@@ -1,8 +1,8 @@
-// Package breach has each machine of a hub punish revoked commitments from its own disk, for any shard that is not reading the chain.
+// Package breach has each machine of a hub punish revoked commitments and claim paid HTLCs from its own disk, for any shard that is not reading the chain.
 //
 // That needs no leader and no agreement. Holding a secret proves the revocation, however old or uncommitted the rows are,
-// and a penalty pays its own fee. The package stores nothing and publishes nothing else. It has no rule for a penalty
-// either: it gives blocks to the onchain.Monitor that a leader would have. See journal/punishing-without-a-leader.md.
+// and a preimage is as good at any time. Both pay their own fees. The package stores nothing and publishes nothing else. It has no rule
+// for them either: it gives blocks to the onchain.Monitor that a leader would have. See journal/punishing-without-a-leader.md.
 //
 // It has no goroutines, clocks or sockets, so the simulator runs it unchanged.
 package breach
@@ -54,7 +54,7 @@ type Config struct {
 
 // Meter may be read from any goroutine.
 type Meter struct {
-	// Shards counts those that are being watched, and Unreadable their channels whose rows cannot be decoded.
+	// Shards counts those that are being watched, and Unreadable their channels whose rows cannot be read or decoded. A damaged block counts as one.
 	Shards, Unreadable atomic.Int64
 	// Breaches counts the revoked commitments for which a penalty has been published.
 	Breaches atomic.Int64
@@ -89,9 +89,10 @@ func (w *Watcher) Step(now time.Time) {
 		}
 		w.stepShard(index, s, now)
 		if s.watch != nil && s.watch.guards() {
-			watched, unreadable = watched+1, unreadable+int64(len(s.watch.unreadable))
+			watched, unreadable = watched+1, unreadable+int64(s.watch.unwatched())
 		}
 	}
+	w.passOnPreimages()
 	w.Meter.Shards.Store(watched)
 	w.Meter.Unreadable.Store(unreadable)
 }
@@ -142,7 +143,7 @@ func (w *Watcher) suspect(index group.Index, s *shard) bool {
 	return tip-s.recorded > MaxLag
 }
 
-// storedPlace returns the shard's cursor, or nil if it has none. For one that cannot be decoded, it goes back by
+// storedPlace returns the shard's cursor, or nil if it has none. For one that cannot be read, it goes back by
 // the longest delay that a commitment can have.
 func storedPlace(rows group.Reader, source chain.Source) (place *blockcursor.Place) {
 	if contain(func() { place = blockcursor.Stored(rows) }) != nil {

@@ -45,6 +45,10 @@ type scene struct {
 	woken   bool
 	// published has all that the Watcher has.
 	published []*wire.MsgTx
+	// claims lets it publish those of HTLCs too.
+	claims bool
+	// bad has the blocks of the rows that cannot be read.
+	bad []badBlock
 }
 
 func newScene(t *testing.T, o rig.Options) *scene {
@@ -59,11 +63,12 @@ func (s *scene) HasLeader(group.Index) bool { return s.led }
 
 func (s *scene) Read(_ group.Index, read func(group.Reader, uint64)) {
 	s.reads++
-	read(s.rows, s.last)
+	read(damagedRows{s.rows, s.bad}, s.last)
 }
 
 func (s *scene) Broadcast(tx *wire.MsgTx, done func(error)) {
-	require.True(s.T, bolt3.IsPenalty(tx.TxIn[0].Witness))
+	_, showsPreimage := bolt3.PreimageIn(tx.TxIn[0].Witness)
+	require.True(s.T, bolt3.IsPenalty(tx.TxIn[0].Witness) || s.claims && showsPreimage)
 	s.published = append(s.published, tx)
 	s.Source.Broadcast(tx, done)
 }
@@ -76,12 +81,14 @@ func (s *scene) restart() {
 }
 
 // replicate gives the machine the shard's present rows.
-func (s *scene) replicate() {
-	g := s.cheat.Far.Shard()
-	s.rows, s.last = grouptest.Store{}, s.last+1
+func (s *scene) replicate() { s.rows, s.last = rowsOf(s.cheat.Far.Shard()), s.last+1 }
+
+func rowsOf(g *grouptest.Group) grouptest.Store {
+	rows := grouptest.Store{}
 	for _, key := range g.Keys("") {
-		s.rows[key] = g.Committed(key)
+		rows[key] = g.Committed(key)
 	}
+	return rows
 }
 
 // stopHub leaves the shard with no leader, and the phones off.

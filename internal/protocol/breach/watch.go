@@ -33,6 +33,8 @@ type watch struct {
 	closes map[ln.ShortID]*closing
 	// unreadable has the channels that have caused a panic in this pass.
 	unreadable map[ln.ShortID]bool
+	// damaged has the first alias of each run that this pass could not list, and the channels whose history it could not read.
+	damaged map[ln.ShortID]bool
 	// recorded is the height of the cursor in the rows up to the entry seen.
 	recorded int32
 	seen     uint64
@@ -52,20 +54,8 @@ type pass struct {
 
 type closing struct {
 	*onchain.Monitor
-	// due says that it may have a penalty to publish, and reported that it has had one.
-	due, reported bool
-}
-
-// readOnly is the Store of a watch. A write would find no method, and panic.
-type readOnly struct {
-	group.Reader
-	writer
-}
-
-type writer interface {
-	Put(key, value []byte)
-	Create(key, value []byte)
-	Delete(key []byte)
+	// due says that it may have something to publish, and reported that it has had. asks says that it lacks a preimage.
+	due, reported, asks bool
 }
 
 func newWatch(cfg *Config, shard group.Index) *watch {
@@ -75,7 +65,10 @@ func newWatch(cfg *Config, shard group.Index) *watch {
 }
 
 // guards reports whether the shard has any channel here.
-func (w *watch) guards() bool { return w.pass != nil && len(w.pass.channels)+len(w.unreadable) > 0 }
+func (w *watch) guards() bool { return w.pass != nil && len(w.pass.channels)+w.unwatched() > 0 }
+
+// unwatched is a lower bound on the channels that are not guarded in full.
+func (w *watch) unwatched() int { return len(w.unreadable) + len(w.damaged) }
 
 func (w *watch) caughtUp() bool {
 	due := slices.ContainsFunc(slices.Collect(maps.Values(w.closes)), func(c *closing) bool { return c.due })
@@ -94,7 +87,7 @@ func (w *watch) step(now time.Time) (recorded int32) {
 			w.recorded, w.seen = place.Height, last
 		}
 		recorded = w.recorded
-		w.env.Store = readOnly{Reader: rows}
+		w.env.Store = readOnly{Reader: rows, lostHistory: w.lostHistory}
 		defer func() { w.env.Store = nil }()
 		if w.needsPass(last, now) {
 			w.beginPass(last)
@@ -116,16 +109,22 @@ func (w *watch) beginPass(last uint64) {
 	advanced := w.pass != nil && place.Height > w.pass.from.Height
 	maps.DeleteFunc(w.closes, func(_ ln.ShortID, c *closing) bool { return advanced || c.ClosedAs() != onchain.Revoked })
 	w.pass = &pass{last: last, from: place.Cursor, at: *place, channels: map[wire.OutPoint]ln.ShortID{}}
-	w.unreadable = map[ln.ShortID]bool{}
-	for _, alias := range channel.Aliases(w.env.Store) {
-		w.try(alias, func() { w.index(alias) })
-	}
+	w.unreadable, w.damaged = map[ln.ShortID]bool{}, map[ln.ShortID]bool{}
+	eachChannel(w.env.Store, func(alias ln.ShortID) { w.try(alias, func() { w.index(alias) }) }, func(first, last ln.ShortID, err error) {
+		w.damaged[first] = true
+		w.Log.Error("the channels in a damaged block cannot be watched for revoked commitments", "group", w.shard, "first", first, "last", last, "error", err)
+	})
 	if !w.guards() {
 		w.pass.at = blockcursor.Place{Cursor: w.Chain.Tip()} // No earlier block can matter.
 	} else if !guarded {
 		w.Log.Warn("a shard is not reading the chain, so this machine watches its channels for revoked commitments", "group", w.shard, "from_height", place.Height+1)
 	}
 	w.ask(w.pass.at.Cursor)
+}
+
+func (w *watch) lostHistory(alias ln.ShortID, err error) {
+	w.damaged[alias] = true
+	w.Log.Error("some HTLCs of a revoked commitment may go unpunished", "group", w.shard, "channel", alias, "error", err)
 }
 
 func (w *watch) index(alias ln.ShortID) {
@@ -219,18 +218,23 @@ func (w *watch) punish(now time.Time) {
 	}
 }
 
-// publish offers each penalty that has not been mined. Every block brings it here again, so a refusal needs no handling.
+// publish offers each penalty or claim that has not been mined. Every block brings it here again, so a refusal needs no handling.
 func (w *watch) publish(alias ln.ShortID, c *closing, view onchain.View) {
-	penalties, searching := c.Punish(view)
-	if c.due = searching; searching {
+	claims, searching := c.Punish(view)
+	if c.due, c.asks = searching, len(c.LackedPreimages()) > 0; searching {
 		w.Wake()
 	}
-	for _, tx := range penalties {
+	for _, tx := range claims {
 		w.Chain.Broadcast(tx, nil)
 	}
-	if len(penalties) > 0 && !c.reported {
-		c.reported = true
-		w.Meter.Breaches.Add(1)
-		w.Log.Warn("punishing a revoked commitment for a shard that is not reading the chain", "group", w.shard, "channel", alias, "txid", c.ClosedBy())
+	if len(claims) == 0 || c.reported {
+		return
 	}
+	c.reported = true
+	if c.ClosedAs() != onchain.Revoked {
+		w.Log.Warn("claiming HTLCs for a shard that is not reading the chain", "group", w.shard, "channel", alias, "txid", c.ClosedBy())
+		return
+	}
+	w.Meter.Breaches.Add(1)
+	w.Log.Warn("punishing a revoked commitment for a shard that is not reading the chain", "group", w.shard, "channel", alias, "txid", c.ClosedBy())
 }
