@@ -102,7 +102,7 @@ func TestALoneHubThatDamageKeepsFromStartingPunishesACheat(t *testing.T) {
 	clitest.Start(hub)
 	cheat := clitest.NewCheat(hub)
 	hub.Kill()
-	require.NoError(t, os.WriteFile(filepath.Join(hub.Dir, "data", "FORMAT"), []byte("rot"), 0o600))
+	require.NoError(t, os.WriteFile(filepath.Join(hub.Dir, "data", "records", "FORMAT"), []byte("rot"), 0o600))
 	balance := cheat.Publish()
 	refuses(hub, "FORMAT file is unreadable", "run")
 	w.MinePenalty(balance)

@@ -1,6 +1,7 @@
 package breach_test
 
 import (
+	"encoding/binary"
 	"log/slog"
 	"slices"
 	"testing"
@@ -359,6 +360,24 @@ func TestAChannelThatAMoveHasHalfCopiedRaisesAnAlarmOnlyInItsOwnShard(t *testing
 		s.watch(1)
 		require.Equal(t, s.shard == owner, s.meter.Unreadable.Load() == 1, "shard %d, and %d owns it", s.shard, owner)
 	}
+}
+
+// The decoys have the channel's rows from before the revocation, so they name its funding and can punish nothing.
+func TestOtherChannelsThatNameTheFundingHideNoCheat(t *testing.T) {
+	s := newScene(t, rig.Options{})
+	s.replicate()
+	old, revoked := s.rows, s.revoke()
+	s.stopHub()
+	for key, value := range old {
+		if alias, isChannels := channel.AliasOfKey([]byte(key)); isChannels && alias == s.cheat.Far.Alias {
+			for _, decoy := range []ln.ShortID{alias - 1, alias + 1} {
+				s.rows[string(binary.BigEndian.AppendUint64([]byte(keyspace.Channels), uint64(decoy)))+key[9:]] = value
+			}
+		}
+	}
+	s.mine(revoked)
+	s.watch(1)
+	s.requirePunished(revoked)
 }
 
 func TestAnUndecodableCursorStopsNoPenalty(t *testing.T) {

@@ -42,9 +42,10 @@ type watch struct {
 
 type pass struct {
 	// last is the log entry up to which the rows were indexed, and from their cursor.
-	last     uint64
-	from     chain.Cursor
-	channels map[wire.OutPoint]ln.ShortID
+	last uint64
+	from chain.Cursor
+	// channels has all that name each funding, since any peer can name another's.
+	channels map[wire.OutPoint][]ln.ShortID
 
 	at   blockcursor.Place
 	next atomic.Pointer[chain.Block]
@@ -108,7 +109,7 @@ func (w *watch) beginPass(last uint64) {
 	// A penalty keeps its Monitor, and so its bids, unless a leader has read further and stored a newer one.
 	advanced := w.pass != nil && place.Height > w.pass.from.Height
 	maps.DeleteFunc(w.closes, func(_ ln.ShortID, c *closing) bool { return advanced || c.ClosedAs() != onchain.Revoked })
-	w.pass = &pass{last: last, from: place.Cursor, at: *place, channels: map[wire.OutPoint]ln.ShortID{}}
+	w.pass = &pass{last: last, from: place.Cursor, at: *place, channels: map[wire.OutPoint][]ln.ShortID{}}
 	w.unreadable, w.damaged = map[ln.ShortID]bool{}, map[ln.ShortID]bool{}
 	eachChannel(w.env.Store, func(alias ln.ShortID) { w.try(alias, func() { w.index(alias) }) }, func(first, last ln.ShortID, err error) {
 		w.damaged[first] = true
@@ -130,7 +131,7 @@ func (w *watch) lostHistory(alias ln.ShortID, err error) {
 func (w *watch) index(alias ln.ShortID) {
 	fundings, onChain := channel.StoredFundings(&w.env, alias)
 	for _, funding := range fundings {
-		w.pass.channels[funding] = alias
+		w.pass.channels[funding] = append(w.pass.channels[funding], alias)
 	}
 	if onChain {
 		w.follow(alias)
@@ -188,8 +189,10 @@ func (w *watch) readBlock() {
 		return
 	}
 	for _, tx := range b.Txs {
-		_, isCommitment := bolt3.ObscuredNumber(tx.MsgTx)
-		if alias, ours := p.channels[tx.TxIn[0].PreviousOutPoint]; ours && isCommitment {
+		if _, isCommitment := bolt3.ObscuredNumber(tx.MsgTx); !isCommitment {
+			continue
+		}
+		for _, alias := range p.channels[tx.TxIn[0].PreviousOutPoint] {
 			w.try(alias, func() { w.follow(alias) })
 		}
 	}
