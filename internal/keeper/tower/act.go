@@ -11,6 +11,7 @@ import (
 	"harborlane.example/spliced/internal/base/ln"
 	"harborlane.example/spliced/internal/bolt/bolt3"
 	"harborlane.example/spliced/internal/chain"
+	"harborlane.example/spliced/internal/crypto/curve"
 	"harborlane.example/spliced/internal/money/claim"
 	"harborlane.example/spliced/internal/money/feebump"
 	"harborlane.example/spliced/internal/money/sweep"
@@ -42,7 +43,7 @@ func (c *channel) revoked(s *suspect) (claim.Revoked, []byte) {
 // Act returns every penalty and then every claim that the next block could hold, each the largest first. Call it when the
 // Tower has read the tip. It repeats those that have not been mined, so an evicted or refused one needs no handling.
 //
-// Each has one input, since a registrant can spend its own outputs, and would otherwise void a sweep of others'.
+// None is for two channels, since a registrant can spend its own outputs, and would otherwise void a sweep of others'.
 func (t *Tower) Act(market ln.FeeRate) (txs []*wire.MsgTx) {
 	var penalties, claims []offer
 	climbs := map[claimID]climb{}
@@ -120,17 +121,22 @@ func (t *Tower) claims(s *suspect, c *channel, market ln.FeeRate, climbs map[cla
 			continue
 		}
 		o, climb := &s.Outputs[i], t.climbs[id]
-		if tx := climb.next(ladder, o.Amount, depth, market); tx != nil && o.fits(tx.TxIn[0].Witness) {
+		if tx := climb.next(ladder, o.Amount, depth, market); tx != nil && o.fits(tx) {
 			offers, climbs[id] = append(offers, offer{tx, o.Amount}), climb
 		}
 	}
 	return offers
 }
 
-// fits reports whether a witness has the output's script, and would be cheap for the Bitcoin node to check.
+// fits reports whether a claim has the output's script, and would be cheap for the Bitcoin node to check.
 // The tower runs no script itself. That would hold up its callers, and a registrant can make valid junk as easily.
-func (o *output) fits(witness wire.TxWitness) bool {
+func (o *output) fits(tx *wire.MsgTx) bool {
 	// maxSigOps is more than any HTLC's script has.
 	const maxSigOps = 8
-	return bytes.Equal(bolt3.ScriptOutput(bolt3.WitnessScript(witness)), o.Script) && txscript.GetWitnessSigOpCount(nil, o.Script, witness) <= maxSigOps
+	dear := func(in *wire.TxIn) bool {
+		// A coin's witness is a signature and a key, whose bytes could pass for a script of any cost. Any script of that length is cheap enough.
+		short := len(bolt3.WitnessScript(in.Witness)) <= len(curve.Point{}) && in != tx.TxIn[0]
+		return len(in.SignatureScript) > 0 || len(in.Witness) == 0 || !short && txscript.GetWitnessSigOpCount(nil, o.Script, in.Witness) > maxSigOps
+	}
+	return bytes.Equal(bolt3.ScriptOutput(bolt3.WitnessScript(tx.TxIn[0].Witness)), o.Script) && !slices.ContainsFunc(tx.TxIn, dear)
 }

@@ -82,7 +82,7 @@ func (t *Tower) Update(caller curve.Point, u *Update) (*Report, error) {
 	if err := c.pace(t.Now()); err != nil {
 		return nil, err
 	}
-	report := &Report{Height: t.height(), Since: c.Since}
+	report := &Report{Height: t.height(), Since: c.Since, TakesCoins: true}
 	switch {
 	case u.Revoked.Extends(&c.Revoked):
 		claims, fits := mergeClaims(c.Claims, u.Claims, u.Revoked.Count())
@@ -106,7 +106,7 @@ func (t *Tower) Update(caller curve.Point, u *Update) (*Report, error) {
 func (u *Update) check() error {
 	var size int
 	for _, sealed := range u.Claims {
-		size += sealed.size()
+		size += sealed.Size()
 	}
 	switch {
 	case size > MaxClaimBytes:

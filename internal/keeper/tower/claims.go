@@ -22,7 +22,7 @@ type SealedClaims struct {
 	Box []byte `cbor:"2,keyasint"`
 	// Tags has a MAC of each claimed output, by which the tower tells that a later Box has the same claims.
 	Tags []uint64 `cbor:"3,keyasint"`
-	// Rank is zero from a phone of 0.6.0.
+	// Rank is zero for those that give way only to Needed ones and to later ones. All from a phone of 0.6.0 do.
 	Rank Rank `cbor:"5,keyasint,omitzero"`
 }
 
@@ -36,12 +36,15 @@ const (
 	Needed Rank = 1
 )
 
-func (s *SealedClaims) size() int { return len(s.Hint) + len(s.Box) + 8*len(s.Tags) }
+// Size counts toward MaxClaimBytes.
+func (s *SealedClaims) Size() int { return len(s.Hint) + len(s.Box) + 8*len(s.Tags) }
 
 // storedClaims came in an Update that had Count secrets.
 type storedClaims struct {
 	SealedClaims
 	Count uint64 `cbor:"4,keyasint"`
+	// fresh says that it is the one being answered.
+	fresh bool
 }
 
 const (
@@ -53,11 +56,12 @@ const (
 
 // mergeClaims puts an Update's claims before the stored ones of their rank. The caller may be an older copy of the wallet, even with one
 // secret more than its successor, so what it leaves out is not dropped for that. Stored claims go when later ones spend the same
-// outputs, when the peer has revoked all that it then held, or, oldest first, for lack of room. fits is false if a Needed one has none.
+// outputs, when the peer has revoked all that it then held, or, oldest first, for lack of room. fits is false if a Needed one has none,
+// or a new one that is not Spare.
 func mergeClaims(stored []storedClaims, sent []SealedClaims, count uint64) (kept []storedClaims, fits bool) {
 	var all []storedClaims
 	for _, s := range sent {
-		all = append(all, storedClaims{s, count})
+		all = append(all, storedClaims{s, count, true})
 	}
 	all = append(all, stored...)
 	slices.SortStableFunc(all, func(a, b storedClaims) int { return cmp.Compare(b.Rank, a.Rank) })
@@ -65,12 +69,12 @@ func mergeClaims(stored []storedClaims, sent []SealedClaims, count uint64) (kept
 	for _, s := range all {
 		switch adds := slices.ContainsFunc(s.Tags, func(tag uint64) bool { return !claimed[tag] }); {
 		case !adds || count >= s.Count+unrevoked:
-		case s.size() <= room:
-			kept, room = append(kept, s), room-s.size()
+		case s.Size() <= room:
+			kept, room = append(kept, s), room-s.Size()
 			for _, tag := range s.Tags {
 				claimed[tag] = true
 			}
-		case s.Rank >= Needed:
+		case s.Rank >= Needed || s.fresh && s.Rank > Spare:
 			return nil, false
 		}
 	}
@@ -79,7 +83,14 @@ func mergeClaims(stored []storedClaims, sent []SealedClaims, count uint64) (kept
 
 // Ladder is the versions of one claim, each with a longer relative timelock and a higher fee than the one before.
 // They have one input and one output, and differ only in that sequence, that value and the witness's first item.
+// A batch of second stages, with the coins that pay for it, has one version.
 type Ladder []*wire.MsgTx
+
+// ends tells apart the claims of one output by their last coins.
+func (l Ladder) ends() [2]wire.OutPoint {
+	in := l[0].TxIn
+	return [2]wire.OutPoint{in[0].PreviousOutPoint, in[len(in)-1].PreviousOutPoint}
+}
 
 type packedClaim struct {
 	First []byte `cbor:"1,keyasint"`
@@ -104,7 +115,12 @@ func Seal(commitment chainhash.Hash, claims []Ladder) SealedClaims {
 	key, hint := claimsKey(commitment)
 	packed, tags := make([]packedClaim, len(claims)), make([]uint64, len(claims))
 	for i, ladder := range claims {
-		tag := hashes.HMAC(key[:], binary.BigEndian.AppendUint32([]byte("tag"), ladder[0].TxIn[0].PreviousOutPoint.Index))
+		ends := ladder.ends()
+		name := binary.BigEndian.AppendUint32([]byte("tag"), ends[0].Index)
+		if ends[1] != ends[0] {
+			name = binary.BigEndian.AppendUint32(append(name, ends[1].Hash[:]...), ends[1].Index)
+		}
+		tag := hashes.HMAC(key[:], name)
 		tags[i] = binary.BigEndian.Uint64(tag[:])
 		packed[i].First = chain.EncodeTx(ladder[0])
 		for _, tx := range ladder[1:] {
@@ -118,7 +134,7 @@ func Seal(commitment chainhash.Hash, claims []Ladder) SealedClaims {
 	return SealedClaims{Hint: hint, Box: aead.Seal(slices.Clone(nonce), nonce, plain, nil), Tags: tags}
 }
 
-// openClaims returns the claims that are for a commitment, and are well formed: the latest one for each output.
+// openClaims returns the claims that are for a commitment, and are well formed: the latest one for each output and coin.
 func openClaims(all []storedClaims, commitment chainhash.Hash) (claims []Ladder) {
 	if len(all) == 0 {
 		return nil
@@ -126,7 +142,7 @@ func openClaims(all []storedClaims, commitment chainhash.Hash) (claims []Ladder)
 	const nonceSize = chacha20poly1305.NonceSize
 	key, hint := claimsKey(commitment)
 	aead, _ := chacha20poly1305.New(key[:])
-	claimed := map[wire.OutPoint]bool{}
+	claimed := map[[2]wire.OutPoint]bool{}
 	for _, s := range all {
 		if s.Hint != hint || len(s.Box) <= nonceSize {
 			continue
@@ -136,7 +152,7 @@ func openClaims(all []storedClaims, commitment chainhash.Hash) (claims []Ladder)
 			continue
 		}
 		for _, ladder := range unpack(plain, commitment) {
-			if at := ladder[0].TxIn[0].PreviousOutPoint; !claimed[at] && len(claims) < fullSets*MaxClaims {
+			if at := ladder.ends(); !claimed[at] && len(claims) < fullSets*MaxClaims {
 				claims, claimed[at] = append(claims, ladder), true
 			}
 		}
@@ -146,14 +162,17 @@ func openClaims(all []storedClaims, commitment chainhash.Hash) (claims []Ladder)
 
 func unpack(plain []byte, commitment chainhash.Hash) (claims []Ladder) {
 	// maxRungs keeps a short list from standing for many copies of a long transaction.
-	const maxRungs = 16
+	const maxRungs, maxInputs = 16, 32
 	var packed []packedClaim
 	if cbor.Unmarshal(plain, &packed) != nil {
 		return nil
 	}
 	for _, p := range packed[:min(len(packed), MaxClaims)] {
 		first, err := chain.DecodeTx(p.First)
-		if err != nil || len(first.TxIn) != 1 || len(first.TxOut) != 1 || len(p.Rungs) > maxRungs {
+		if err != nil || len(first.TxIn) == 0 || len(first.TxOut) == 0 || len(p.Rungs) > maxRungs {
+			continue
+		}
+		if len(first.TxIn) > maxInputs || len(first.TxIn)+len(first.TxOut) > 2 && len(p.Rungs) > 0 {
 			continue
 		}
 		in := first.TxIn[0]

@@ -34,12 +34,14 @@ type life struct {
 
 type step func(l *life)
 
-func hold(l *life)   { l.held = l.hub.Hold(l.phone, stake.Msat()) }
-func wait(l *life)   { l.Advance(3 * time.Second) }
-func mine(l *life)   { l.Mine(1) }
-func spike(l *life)  { l.Chain.SetFeeRate(ln.SatPerVByte(60)) }
-func mute(l *life)   { l.tower.Silent = true }
-func unmute(l *life) { l.tower.Silent = false; l.phone.Crash(); l.Heal() }
+func hold(l *life)    { l.held = l.hub.Hold(l.phone, stake.Msat()) }
+func wait(l *life)    { l.Advance(3 * time.Second) }
+func mine(l *life)    { l.Mine(1) }
+func spike(l *life)   { l.Chain.SetFeeRate(ln.SatPerVByte(60)) }
+func surge(l *life)   { l.Chain.SetFeeRate(ln.SatPerVByte(150)); l.Mine(1) }
+func restart(l *life) { l.phone.Crash() }
+func mute(l *life)    { l.tower.Silent = true }
+func unmute(l *life)  { l.tower.Silent = false; l.phone.Crash(); l.Heal() }
 
 // settle keeps the preimage on the wire, and signFor lets the payment end.
 func settle(l *life) {
@@ -95,6 +97,7 @@ func TestAPhoneThatStopsForGoodWheneverItIsGuardedLosesNothing(t *testing.T) {
 		"a prepaid close":             {steps: []step{hold, settle, wait, phoneCloses, wait, mine}, ends: op.Guarded},
 		"a close in a spike":          {coin: rig.Half, steps: []step{hold, settle, wait, spike, mine, phoneCloses, wait, mine, mine, mine, mine, mine}, ends: op.Guarded},
 		"a close with a reserve":      {phone: rig.Options{AnchorReserve: 100_000}, coin: rig.Half, steps: []step{hold, settle, wait, phoneCloses, wait, mine, mine}, ends: op.Guarded},
+		"a close in a rising market":  {coin: rig.Half, steps: []step{hold, settle, wait, spike, mine, phoneCloses, surge, mine, mine, restart, mine, mine, mine, mine}, ends: op.Guarded},
 		"another tower after a close": {steps: []step{hold, mute, settle, censor, hubCloses, otherTower, wait}, ends: op.Guarded},
 		"a new tower after a close":   {steps: []step{hold, mute, settle, censor, hubCloses, newTower, wait}, ends: op.GuardAwaitsTower},
 		"another tower after a cheat": {phone: rig.Options{Light: true}, steps: []step{hold, mute, settle, signFor, hide, censor, hubCheats, otherTower, wait}, ends: op.Guarded},
@@ -272,4 +275,97 @@ func TestASilentTowerRaisesTheAlarmIn30SecondsAndAClosedChannelHasNone(t *testin
 	s.Mine(5)
 	require.Equal(t, op.ChannelClosed, s.phone.View().Status)
 	require.Empty(t, s.phone.View().Alarm)
+}
+
+// closeAndStop has a phone with one coin close for a payment that its prepaid claim cannot save, and end its run at once.
+func closeAndStop(t *testing.T, phone rig.Options, market ln.FeeRate, before func(*scene)) (s *scene, htlc wire.OutPoint) {
+	s = newScene(t, rig.Options{}, phone)
+	s.Fund([]*rig.Node{s.phone.Node}, rig.Half)
+	s.takePreimage(stake)
+	s.hub.Stop()
+	s.Chain.SetFeeRate(market)
+	s.Mine(1)
+	before(s)
+	s.phone.Call(&op.Close{Channel: s.phone.Alias, Force: true})
+	s.Advance(time.Second)
+	return s, s.outputOf(s.phone.Commitments()[0].Tx, stake)
+}
+
+func TestATowerClaimsOnThePhonesOwnCommitmentWithItsCoin(t *testing.T) {
+	spike := ln.SatPerVByte(60)
+	for name, tc := range map[string]struct {
+		phone  rig.Options
+		market ln.FeeRate
+		mute   bool
+		after  func(s *scene)
+	}{
+		"with a reserve":           {rig.Options{AnchorReserve: 100_000}, ln.SatPerVByte(5), false, func(*scene) {}},
+		"with the child's change":  {rig.Options{}, spike, false, func(*scene) {}},
+		"on a light phone":         {rig.Options{Light: true}, spike, false, func(*scene) {}},
+		"if the child is kept out": {rig.Options{}, spike, true, keepChildOut},
+		"if an earlier child wins": {rig.Options{}, spike, false, mineEarlierChild},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s, htlc := closeAndStop(t, tc.phone, tc.market, func(s *scene) { s.phone.Mute = tc.mute })
+			tc.after(s)
+			s.requireGuard(op.Guarded)
+			s.switchOff()
+			s.phone.Mute = false
+			s.Mine(3)
+			claim := s.spender(htlc)
+			require.NotNil(t, claim)
+			require.Len(t, claim.TxIn, 2)
+			s.Chain.SetFeeRate(ln.SatPerVByte(5))
+			s.Mine(800)
+			require.InDelta(t, int64(2*rig.Half+stake), int64(s.phoneOwns()), 100_000)
+		})
+	}
+}
+
+// children lists the CPFP children that the phone has published.
+func (s *scene) children() (children []*wire.MsgTx) {
+	commitment := s.phone.Commitments()[0].Tx.TxHash()
+	for _, tx := range s.phone.Broadcast {
+		if tx.TxIn[0].PreviousOutPoint.Hash == commitment {
+			children = append(children, tx)
+		}
+	}
+	return children
+}
+
+// keepChildOut follows a close that has reached no mempool.
+func keepChildOut(s *scene) {
+	require.NotEmpty(s.t, s.children())
+	require.NoError(s.t, s.Chain.Force(s.phone.Commitments()[0].Tx))
+}
+
+func mineEarlierChild(s *scene) {
+	first, commitment := s.children()[0], s.phone.Commitments()[0].Tx
+	s.Chain.Hold(commitment.TxIn[0].PreviousOutPoint)
+	s.Chain.SetFeeRate(ln.SatPerVByte(90))
+	s.Mine(1)
+	s.Advance(time.Second)
+	require.NotEqual(s.t, first.TxHash(), s.children()[len(s.children())-1].TxHash())
+	s.Chain.Release(commitment.TxIn[0].PreviousOutPoint)
+	require.NoError(s.t, s.Chain.Force(first))
+}
+
+func TestAPhoneIsNotGuardedOnItsOwnCommitmentByATowerThatTakesNoCoins(t *testing.T) {
+	s, _ := closeAndStop(t, rig.Options{}, ln.SatPerVByte(60), func(s *scene) {
+		s.tower.Rewrite = func(r *tower.Report) { r.TakesCoins = false }
+	})
+	s.requireGuard(op.GuardAwaitsTower)
+	require.Contains(t, s.phone.View().Alarm, "own commitment")
+}
+
+func TestAPhoneWithNoCoinIsNotGuardedOnItsOwnCommitmentInASpike(t *testing.T) {
+	s := plainScene(t)
+	s.takePreimage(stake)
+	s.phone.Call(&op.Close{Channel: s.phone.Alias, Force: true})
+	s.Advance(time.Second)
+	s.requireGuard(op.Guarded)
+	s.Chain.SetFeeRate(ln.SatPerVByte(60))
+	s.Mine(1)
+	s.requireGuard(op.GuardAwaitsTower)
+	require.NotEmpty(t, s.phone.View().Alarm)
 }

@@ -82,6 +82,8 @@ type Report struct {
 	Since int32 `cbor:"4,keyasint,omitzero"`
 	// Full says that the Update's claims were refused, since they would have pushed out Needed ones. Its secrets were taken.
 	Full bool `cbor:"5,keyasint,omitzero"`
+	// TakesCoins says that the tower sends claims with several inputs. One of 0.6.0 ignores them.
+	TakesCoins bool `cbor:"6,keyasint,omitzero"`
 }
 
 // Sighting is a mined commitment.

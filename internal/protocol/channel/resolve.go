@@ -113,6 +113,9 @@ func (r *resolver) advance() (wake time.Time) {
 	v.Hold, v.Unseen, v.Standby, v.Sharers = r.holding(), r.unseen(), r.standby(), c.sharers()
 	v.SharesFunding, v.Identified = c.Splicer.Kind() == splicing.AsHub, c.ID != (ln.ChannelID{})
 	v.Stale, v.Arriving, v.ExpiryDelta, v.Tagged = r.lostRecords(), r.arrivingIDs(), c.env.Policy.ExpiryDelta, TaggedAlias(c)
+	if v.HasTower = c.env.HasTower; v.HasTower {
+		v.Underpaid = Warded{c}.underpaid()
+	}
 	act := r.monitor.Act(v)
 	if v.JustStarted && r.monitor.AwaitsServer() {
 		wake = group.Sooner(wake, c.env.Began.Add(serversGrace))

@@ -27,9 +27,10 @@ type towerState struct {
 	alarm   string
 	// holdsUntil is set while preimages wait for the tower.
 	holdsUntil time.Time
-	// held is what the tower has acknowledged, and height and since are from its Report. height is zero before the first.
+	// held is what the tower has acknowledged, and the rest are from its Report. height is zero before the first.
 	held          TowerMark
 	height, since int32
+	takesCoins    bool
 	// sighted has what the tower says has spent the funding, and the outputs of that close. shown says that it knows that funding's script.
 	sighted map[wire.OutPoint]chain.Receipt
 	shown   bool
@@ -58,6 +59,7 @@ type ClaimsMark struct {
 	settled, signed int
 	newest          uint64
 	onOurs          bool
+	coins           chainhash.Hash
 }
 
 // NeedsTower reports whether the channel has commitments that could yet cost us money.
@@ -93,6 +95,9 @@ func (c Warded) claimsMark() (m ClaimsMark) {
 		return m
 	}
 	m.local, m.remote, m.onOurs = c.commits.LocalNumber(), c.commits.RemoteNumber(), c.closesOnOurs()
+	if m.onOurs {
+		m.coins = c.resolver().monitor.TowerPlan().Digest
+	}
 	for _, f := range c.fundings() {
 		m.newest = max(m.newest, f.KeyIndex)
 		if f.Sent {
@@ -143,7 +148,8 @@ func (c Warded) SetStanding(failing bool, alarm string) (changed bool) {
 // TakeReport acts on the answer to an Update that said held, and reports whether the channel must be advanced. Nothing in it is taken on trust.
 func (c Warded) TakeReport(held TowerMark, report *tower.Report) (changed bool) {
 	t, status, sighted := &c.tower, c.guardStatus(), c.tower.sighted
-	t.held, t.height, t.since, t.sighted, t.shown = held, report.Height, report.Since, nil, false
+	t.held, t.height, t.since, t.takesCoins = held, report.Height, report.Since, report.TakesCoins
+	t.sighted, t.shown = nil, false
 	for _, s := range report.Sightings {
 		i := slices.IndexFunc(c.fundings(), func(f *base.FundingOutput) bool { return f.OutPoint == s.Funding })
 		if i >= 0 && t.sighted == nil { // Only one commitment can be mined.

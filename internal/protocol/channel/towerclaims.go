@@ -54,11 +54,18 @@ func (c Warded) TowerClaims(payout []byte) (sealed []tower.SealedClaims, leftOut
 	}
 	slices.SortStableFunc(needed, mostAtRisk)
 	slices.SortStableFunc(spare, mostAtRisk)
-	rungs := maxRungs
-	for rungs > 2 && roomFor(rungs) < len(needed) {
+	rungs, free := maxRungs, tower.MaxClaimBytes
+	if onOurs {
+		// Each is a box of its own, which stays when a later child has other change, since a miner may still prefer the earlier.
+		for _, tx := range c.resolver().monitor.SignForTower() {
+			box := tower.Seal(tx.TxIn[0].PreviousOutPoint.Hash, []tower.Ladder{{tx}})
+			sealed, free = append(sealed, box), free-box.Size()
+		}
+	}
+	for rungs > 2 && roomFor(rungs, free) < len(needed) {
 		rungs--
 	}
-	outputs, room := slices.Concat(needed, spare), roomFor(rungs)
+	outputs, room := slices.Concat(needed, spare), roomFor(rungs, free)
 	var order []chainhash.Hash
 	ladders := map[chainhash.Hash][]tower.Ladder{}
 	for _, o := range outputs[:min(len(outputs), room)] {
@@ -82,9 +89,9 @@ func (c Warded) TowerClaims(payout []byte) (sealed []tower.SealedClaims, leftOut
 	return sealed, len(slices.CompactFunc(needed[min(len(needed), room):], func(a, b commitments.Settled) bool { return a.ID == b.ID }))
 }
 
-// roomFor is how many claims of that many versions a tower takes.
-func roomFor(rungs int) int {
-	return min(tower.MaxClaims, (tower.MaxClaimBytes-boxesBytes)/(claimBytes+(rungs-1)*rungBytes))
+// roomFor is how many claims of that many versions a tower takes in so many bytes.
+func roomFor(rungs, bytes int) int {
+	return min(tower.MaxClaims, (bytes-boxesBytes)/(claimBytes+(rungs-1)*rungBytes))
 }
 
 // ladder returns nil for an output whose claim needs a coin, or would cost over half of it.

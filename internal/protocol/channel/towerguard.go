@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 
+	"harborlane.example/spliced/internal/base/ln"
 	"harborlane.example/spliced/internal/bolt/bolt3"
 	"harborlane.example/spliced/internal/bolt/lnwire"
 	"harborlane.example/spliced/internal/contract/op"
@@ -102,18 +103,30 @@ func (c Warded) closesOnOurs() bool {
 	return kind == onchain.Ours || kind == onchain.Unspent && r.monitor.Published()
 }
 
-// outOfTowersReach counts the payments on our commitment whose second stages need a coin, which a tower does not have.
-func (c Warded) outOfTowersReach() (count int) {
+// dearest is the feerate that a claim must pay to count.
+func (c Warded) dearest() ln.FeeRate { return max(c.env.Market(), c.env.Dearest) }
+
+// underpaid lists the payments whose second stages on our commitment need a coin.
+func (c Warded) underpaid() (ids []uint64) {
+	market := c.dearest().Fee(bolt3.FixedKeys.SuccessWeight())
+	for _, h := range c.commits.HTLCs() {
+		if !h.Bonded && h.FeeOn(true) < market && c.watch.WorthWaitingFor(h) && c.unclaimed(h) {
+			ids = append(ids, h.ID)
+		}
+	}
+	return ids
+}
+
+// outOfTowersReach counts those for which the tower has been left no claim with a coin, once our commitment is out.
+func (c Warded) outOfTowersReach() int {
 	if !c.closesOnOurs() {
 		return 0
 	}
-	market := max(c.env.Market(), c.env.Dearest).Fee(bolt3.FixedKeys.SuccessWeight())
-	for _, h := range c.commits.HTLCs() {
-		if !h.Bonded && h.FeeOn(true) < market && c.watch.WorthWaitingFor(h) && c.unclaimed(h) {
-			count++
-		}
+	ids := c.underpaid()
+	if plan := c.resolver().monitor.TowerPlan(); c.tower.takesCoins && plan.Rate >= c.dearest() {
+		ids = slices.DeleteFunc(ids, func(id uint64) bool { return slices.Contains(plan.IDs, id) })
 	}
-	return count
+	return len(ids)
 }
 
 // closedUnseen reports whether the tower has shown that the funding is spent, or that the peer helps it to say so.

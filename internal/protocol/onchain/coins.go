@@ -232,19 +232,19 @@ func (t *pass) pay(tx *wire.MsgTx, q quote, f funds) *bolt3.Hasher {
 	t.state.Bids[q.id], t.offered[q.id] = next, f.enough
 
 	t.noteSigning(f.coins, tx, q.floor > 0 && next.Fee >= q.floor)
-	return t.addCoins(tx, f.coins, f.available+bolt3.DustLimit(t.snap.Sweep)-next.Fee)
+	return t.addCoins(tx, f.coins, wire.NewTxOut(int64(f.available+bolt3.DustLimit(t.snap.Sweep)-next.Fee), t.changeFor(q)))
 }
 
 // addCoins appends signed inputs and their change, and returns the hasher with which to sign the other inputs.
-func (t *pass) addCoins(tx *wire.MsgTx, coins []wallet.Coin, change ln.Sat) *bolt3.Hasher {
+func (c *Monitor) addCoins(tx *wire.MsgTx, coins []wallet.Coin, change *wire.TxOut) *bolt3.Hasher {
 	first := len(tx.TxIn)
 	for _, coin := range coins {
 		sweep.AddInput(tx, coin.OutPoint)
 	}
-	tx.AddTxOut(wire.NewTxOut(int64(change), t.snap.Sweep))
+	tx.AddTxOut(change)
 	h := bolt3.NewHasher(tx)
 	for i, coin := range coins {
-		tx.TxIn[first+i].Witness = wallet.Sign(t.cfg.Curve, t.cfg.Ring, h, first+i, coin)
+		tx.TxIn[first+i].Witness = wallet.Sign(c.cfg.Curve, c.cfg.Ring, h, first+i, coin)
 	}
 	return h
 }

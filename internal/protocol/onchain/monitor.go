@@ -112,6 +112,9 @@ type Monitor struct {
 	// reported is the last Result.Stall, and recalled says that the wallet wants its coins.
 	reported wallet.Stall
 	recalled bool
+	// child and towerPlan are for a phone's tower.
+	child     child
+	towerPlan TowerPlan
 	allotment
 }
 
@@ -222,6 +225,9 @@ type View struct {
 	ExpiryDelta uint16
 	// Standby is how much to hold in wallet coins, whether or not a transaction needs them yet.
 	Standby ln.Sat
+	// HasTower says that the node has a watchtower. Underpaid then has the ids of the settled payments whose second stages need a coin.
+	HasTower  bool
+	Underpaid []uint64
 	// Held has the ids of the received HTLCs that we have taken and not decided, in order. Their preimages may yet come.
 	Held []uint64
 	// Arriving has the ids of the received HTLCs that only a lost state can have locked in.
@@ -335,6 +341,7 @@ func (t *pass) resolve() {
 			t.claim()
 			t.notePublished()
 		}
+		t.Standby = max(t.Standby, t.planForTower())
 		if lacks := t.Standby - t.Coins(); lacks > 0 && len(t.shortages) == 0 {
 			t.lack(lease{}, wallet.Need{Amount: lacks, FeeRate: t.FeeRate, MaxCoins: maxCoinsPerNeed, ForClose: true, Pressing: true})
 		}

@@ -43,6 +43,7 @@ func (c *Monitor) Connect(b *chain.Block) {
 			c.spent(&s.Outputs[i], tx, b.Height)
 		}
 	}
+	c.followChild(b)
 	for i := range s.Coins {
 		if b.Spender(s.Coins[i].Coin.OutPoint) != nil {
 			s.Coins[i].SpentAt = b.Height

@@ -195,6 +195,7 @@ func (t *pass) bump(funding int, d *draft) {
 	tx := sweep.Begin(anchor)
 	if h := t.fund(tx, q, anchor.Amount); h != nil {
 		sweep.Sign(t.cfg.Curve, tx, h, 0, anchor)
+		t.noteChild(funding, d, tx)
 		t.broadcast(tx)
 	}
 }
