@@ -43,6 +43,8 @@ type towerClient struct {
 	payout []byte
 	// named says that the store has the TowerName.
 	named bool
+	// dutyAt is the last call of duty.
+	dutyAt time.Time
 }
 
 // ward is one channel's standing with the tower.
@@ -73,12 +75,16 @@ type towerAnswer struct {
 	err    error
 }
 
+// towerHangUp is the event for the end of the connection on which the tower has answered.
+type towerHangUp struct{ ward *ward }
+
 func (s *towerClient) start(r *service.Registry) {
 	if s.Tower == nil {
 		return
 	}
 	s.payout = bolt3.KeyOutput(curve.Public(s.Ring.Wallet(wallet.TowerPayout.Change, wallet.TowerPayout.Index)))
 	service.OnEvent(r, s.answered)
+	service.OnEvent(r, s.hungUp)
 	r.OnStep(service.Finish, s.review)
 	r.OnBlock(s.block)
 }
@@ -200,7 +206,7 @@ func (s *towerClient) send(w *ward) {
 	w.flying, w.tried, w.sentAt, w.dueAt = u, says, now, now.Add(towerHeartbeat)
 	caller, env, as := s.Tower.Caller, s.env, s.Ring.Secret("tower/caller", s.Tower.Key[:], w.Salt[:])
 	env.Emit(group.Free{}, func() {
-		caller.Update(as, u, func(report *tower.Report, err error) { env.Post(&towerAnswer{w, u, report, err}) })
+		caller.Update(as, u, func(report *tower.Report, err error) { env.Post(&towerAnswer{w, u, report, err}) }, func() { env.Post(&towerHangUp{w}) })
 	})
 }
 
@@ -232,6 +238,16 @@ func (s *towerClient) answered(a *towerAnswer) {
 	s.judge(w)
 }
 
+// hungUp voids what the tower has acknowledged, since it may come back from a backup.
+func (s *towerClient) hungUp(h *towerHangUp) {
+	if w := h.ward; !w.gone && w.ward == w && w.flying == nil {
+		w.told = channel.TowerMark{}
+		w.hasten(w.answeredAt.Add(towerPatience))
+		channel.Warded{Channel: w.Channel}.DoubtTower()
+		s.table.Touch(w.entry)
+	}
+}
+
 const lacksState = "the watchtower does not have this channel's latest state: "
 
 // faultIn says why an answer leaves the channel unguarded, if it does.
@@ -259,13 +275,18 @@ func (w *ward) awaited(now time.Time) bool {
 }
 
 // duty comes before the end of a run. It has all that the tower lacks sent now, and reports whether an answer is worth
-// waiting for. News gets one try whatever came before, since the tower or the network may be well again.
+// waiting for. News gets one try whatever came before, since the tower or the network may be well again. An answer
+// that is not fresh is asked for again, since a tower's host can be restored without ending the connection.
 func (s *towerClient) duty() (open bool) {
-	now := s.shared.Now
+	now, fresh := s.shared.Now, towerPatience
+	if now.Sub(s.dutyAt).Abs() < towerPatience { // A wait can poll for hours.
+		fresh = towerLeisure
+	}
+	s.dutyAt = now
 	for _, w := range s.wards {
 		overdue := now.Sub(w.sentAt).Abs() >= towerPatience
 		switch {
-		case w.registered && w.told == w.seen && !w.awaited(now):
+		case w.registered && w.told == w.seen && !w.awaited(now) && now.Sub(w.answeredAt).Abs() < fresh:
 		case w.tried != w.seen, w.flying == nil && (w.retry == 0 || now.Sub(w.answeredAt).Abs() >= towerRetryAfter):
 			if overdue {
 				w.flying = nil

@@ -16,8 +16,9 @@ const callWithin = 20 * time.Second
 // Caller is how a phone reaches its tower.
 type Caller interface {
 	// Update sends one as the holder of a secret key. It does not block, and done may run on any goroutine.
-	// The caller has one in flight for each key, and does not change it.
-	Update(as curve.Scalar, u *Update, done func(*Report, error))
+	// The caller has one in flight for each key, and does not change it. hungUp follows a Report if the
+	// connection then ends before the next Update, as when the tower restarts, perhaps from a backup.
+	Update(as curve.Scalar, u *Update, done func(*Report, error), hungUp func())
 }
 
 // Client is a Caller over the network. It keeps a connection for each key until the tower closes that.
@@ -27,64 +28,102 @@ type Client struct {
 	stop   context.CancelFunc
 
 	mu      sync.Mutex
-	idle    map[curve.Scalar]*link.Conn
+	idle    map[curve.Scalar]idleConn
 	running sync.WaitGroup
+}
+
+// idleConn is watched until taken is closed.
+type idleConn struct {
+	conn  *link.Conn
+	taken chan struct{}
 }
 
 // NewClient does not connect. It sets the dialer's Protocol and Secret.
 func NewClient(dialer link.Dialer) *Client {
 	dialer.Protocol = Protocol
-	c := &Client{dialer: dialer, idle: map[curve.Scalar]*link.Conn{}}
+	c := &Client{dialer: dialer, idle: map[curve.Scalar]idleConn{}}
 	c.ctx, c.stop = context.WithCancel(context.Background())
 	return c
 }
 
 // Update implements Caller.
-func (c *Client) Update(as curve.Scalar, u *Update, done func(*Report, error)) {
+func (c *Client) Update(as curve.Scalar, u *Update, done func(*Report, error), hungUp func()) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.ctx.Err() != nil {
 		return
 	}
-	conn := c.idle[as]
-	delete(c.idle, as)
+	kept := c.take(as)
 	c.running.Go(func() {
 		ctx, cancel := context.WithTimeoutCause(c.ctx, callWithin, errors.New("it has not answered in time"))
 		defer cancel()
-		done(c.call(ctx, conn, as, u))
+		conn, report, err := c.call(ctx, kept, as, u)
+		taken := c.keep(as, conn)
+		done(report, err)
+		if conn == nil {
+			return
+		}
+		select {
+		case <-taken:
+		case <-c.ctx.Done():
+		case <-conn.Done():
+			hungUp()
+		}
 	})
 }
 
+// take returns nil if no connection is kept. It needs mu.
+func (c *Client) take(as curve.Scalar) *link.Conn {
+	kept, ok := c.idle[as]
+	if ok {
+		delete(c.idle, as)
+		close(kept.taken)
+	}
+	return kept.conn
+}
+
+// keep replaces the connection of a call that was given up, if that has been answered after all.
+func (c *Client) keep(as curve.Scalar, conn *link.Conn) (taken <-chan struct{}) {
+	if conn == nil {
+		return nil
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if other := c.take(as); other != nil {
+		other.Close()
+	}
+	c.idle[as] = idleConn{conn, make(chan struct{})}
+	return c.idle[as].taken
+}
+
 // call tries any kept connection first. That may have died unnoticed while the phone slept, so it gets little time.
-func (c *Client) call(ctx context.Context, kept *link.Conn, as curve.Scalar, u *Update) (*Report, error) {
+// It returns the connection that has brought a Report, or nil.
+func (c *Client) call(ctx context.Context, kept *link.Conn, as curve.Scalar, u *Update) (*link.Conn, *Report, error) {
 	const keptWithin = 1500 * time.Millisecond
 	if kept != nil {
 		brief, cancel := context.WithTimeout(ctx, keptWithin)
 		defer cancel()
-		report, err := c.ask(brief, kept, as, u)
+		conn, report, err := ask(brief, kept, u)
 		if _, refused := errors.AsType[*link.Refusal](err); err == nil || refused {
-			return report, err
+			return conn, report, err
 		}
 	}
 	dialer := c.dialer
 	dialer.Secret = as
 	conn, err := dialer.Dial(ctx)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
-	return c.ask(ctx, conn, as, u)
+	return ask(ctx, conn, u)
 }
 
-func (c *Client) ask(ctx context.Context, conn *link.Conn, as curve.Scalar, u *Update) (*Report, error) {
+func ask(ctx context.Context, conn *link.Conn, u *Update) (*link.Conn, *Report, error) {
 	report, err := link.Ask[Report](ctx, conn, u)
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	if err != nil || c.idle[as] != nil {
+	if err != nil {
 		conn.Close()
-	} else {
-		c.idle[as] = conn
+		return nil, nil, err
 	}
-	return report, err
+	return conn, report, nil
 }
 
 // Close ends the calls in flight, and returns once no done can run any more.
@@ -93,7 +132,7 @@ func (c *Client) Close() {
 	c.stop()
 	c.mu.Unlock()
 	c.running.Wait()
-	for _, conn := range c.idle {
-		conn.Close()
+	for _, kept := range c.idle {
+		kept.conn.Close()
 	}
 }

@@ -2,6 +2,7 @@ package tower_test
 
 import (
 	"fmt"
+	"maps"
 	"testing"
 	"time"
 
@@ -368,4 +369,37 @@ func TestAPhoneWithNoCoinIsNotGuardedOnItsOwnCommitmentInASpike(t *testing.T) {
 	s.Mine(1)
 	s.requireGuard(op.GuardAwaitsTower)
 	require.NotEmpty(t, s.phone.View().Alarm)
+}
+
+func TestAPhoneThatRunsWhileItsTowerIsRestoredGivesItEverythingAgain(t *testing.T) {
+	for _, enrolled := range []bool{true, false} {
+		for _, hangsUp := range []bool{true, false} {
+			t.Run(fmt.Sprint("enrolled: ", enrolled, ", hangs up: ", hangsUp), func(t *testing.T) {
+				s := plainScene(t)
+				backup, old := grouptest.Store{}, s.hub.Backup()
+				if enrolled {
+					backup = maps.Clone(s.tower.Rows)
+				}
+				s.payPhone(stake)
+				s.Advance(time.Minute)
+				s.tower.Rows = backup
+				s.tower.Restart()
+				if hangsUp {
+					s.tower.Down = true
+					s.tower.HangUp()
+					s.Run()
+					s.requireGuard(op.GuardAwaitsTower)
+					s.tower.Down = false
+				} else {
+					require.NotEmpty(t, s.duty(), "the end of the run")
+				}
+				s.Advance(2 * time.Second)
+				s.requireGuard(op.Guarded)
+				s.switchOff()
+				s.cheat(old)
+				s.Mine(delay)
+				s.about(rig.Half, s.rescued())
+			})
+		}
+	}
 }

@@ -30,8 +30,9 @@ type Tower struct {
 	Events    []any
 	Broadcast []*wire.MsgTx
 
-	world *World
-	rules *tower.Tower
+	world   *World
+	rules   *tower.Tower
+	callers []func()
 }
 
 // SponsorBudget is that of a Tower's Token.
@@ -66,7 +67,7 @@ func (n *Node) SetTower(t *Tower) {
 func (n *Node) UnnameTower() { n.shard.Tower = nil }
 
 // Update implements tower.Caller.
-func (t *Tower) Update(as curve.Scalar, u *tower.Update, done func(*tower.Report, error)) {
+func (t *Tower) Update(as curve.Scalar, u *tower.Update, done func(*tower.Report, error), hungUp func()) {
 	if t.Down {
 		done(nil, errors.New("connection refused"))
 	}
@@ -82,6 +83,15 @@ func (t *Tower) Update(as curve.Scalar, u *tower.Update, done func(*tower.Report
 		}
 	}
 	done(report, err)
+	t.callers = append(t.callers, hungUp)
+}
+
+// HangUp ends the connections on which it has answered.
+func (t *Tower) HangUp() {
+	for _, hungUp := range t.callers {
+		hungUp()
+	}
+	t.callers = nil
 }
 
 func recoded[M any](w *World, m *M) *M {

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"errors"
+	"maps"
 	"slices"
 	"time"
 
@@ -21,9 +22,11 @@ const towerDelay = 288
 // watchtower runs the real rules on rows in memory.
 type watchtower struct {
 	*world
-	rows  grouptest.Store
-	rules *tower.Tower
-	token string
+	rows, backup grouptest.Store
+	rules        *tower.Tower
+	token        string
+	// callers has a way to hang up on each that has had an answer.
+	callers []func()
 	// downUntil ends an outage.
 	downUntil time.Duration
 	// deaf is sabotage: the tower acknowledges Updates, and takes none after a channel's first.
@@ -48,10 +51,20 @@ func (t *watchtower) restart() {
 	t.rules = tower.Open(tower.Config{Rows: t.rows, Tokens: towerTokens, Now: now, Raise: t.checkEvent}, t.chain.Tip())
 }
 
-// strike has the tower crash, and stay down for a while.
+// strike has the tower crash, and stay down for a while. It may come back as it was at its first crash.
 func (t *watchtower) strike() {
 	t.count("tower outages")
 	t.downUntil = t.now + t.upTo(4*time.Second)
+	if t.oneIn(4) && t.backup != nil {
+		t.count("tower restores")
+		t.rows = maps.Clone(t.backup)
+	} else if t.backup == nil {
+		t.backup = maps.Clone(t.rows)
+	}
+	for _, hangUp := range t.callers {
+		hangUp()
+	}
+	t.callers = nil
 	t.restart()
 }
 
@@ -92,7 +105,7 @@ func (l *life) towerConfig() *shard.Tower {
 }
 
 // Update implements tower.Caller. In the storm it may fail before or after it has taken effect.
-func (l towerLink) Update(as curve.Scalar, u *tower.Update, done func(*tower.Report, error)) {
+func (l towerLink) Update(as curve.Scalar, u *tower.Update, done func(*tower.Report, error), hungUp func()) {
 	t, caller := l.tower, curve.Public(as)
 	l.after(l.upTo(100*ms), func() {
 		var report *tower.Report
@@ -112,6 +125,10 @@ func (l towerLink) Update(as curve.Scalar, u *tower.Update, done func(*tower.Rep
 				t.fail("%v has sent its tower a secret that its disk did not have", l)
 			}
 		}
-		l.later(l.upTo(100*ms), func() { done(report, err) })
+		answerIn := l.upTo(100 * ms)
+		l.later(answerIn, func() { done(report, err) })
+		if err == nil {
+			t.callers = append(t.callers, func() { l.later(answerIn+ms, hungUp) })
+		}
 	})
 }

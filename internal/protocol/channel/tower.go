@@ -27,7 +27,8 @@ type towerState struct {
 	alarm   string
 	// holdsUntil is set while preimages wait for the tower.
 	holdsUntil time.Time
-	// held is what the tower has acknowledged, and the rest are from its Report. height is zero before the first.
+	// held is what the tower has acknowledged, if confirmed is set. The rest are from its last Report, and height is zero before the first.
+	confirmed     bool
 	held          TowerMark
 	height, since int32
 	takesCoins    bool
@@ -145,11 +146,16 @@ func (c Warded) SetStanding(failing bool, alarm string) (changed bool) {
 	return changed
 }
 
+// DoubtTower forgets what the tower has acknowledged.
+func (c Warded) DoubtTower() {
+	c.tower.confirmed, c.tower.held, c.unsaved.view = false, TowerMark{}, true
+}
+
 // TakeReport acts on the answer to an Update that said held, and reports whether the channel must be advanced. Nothing in it is taken on trust.
 func (c Warded) TakeReport(held TowerMark, report *tower.Report) (changed bool) {
 	t, status, sighted := &c.tower, c.guardStatus(), c.tower.sighted
 	t.held, t.height, t.since, t.takesCoins = held, report.Height, report.Since, report.TakesCoins
-	t.sighted, t.shown = nil, false
+	t.confirmed, t.sighted, t.shown = true, nil, false
 	for _, s := range report.Sightings {
 		i := slices.IndexFunc(c.fundings(), func(f *base.FundingOutput) bool { return f.OutPoint == s.Funding })
 		if i >= 0 && t.sighted == nil { // Only one commitment can be mined.

@@ -34,7 +34,7 @@ func (c *Channel) guardStatus() op.GuardStatus {
 		return op.GuardAwaitsPeer
 	case !c.RemoteTowerCutover.Covers(c.Funding.Since):
 		return op.GuardAwaitsSplice
-	case c.tower.height > 0 && !c.tower.failing && w.lacksNothing() && w.Gap() == Gap{}:
+	case c.tower.confirmed && !c.tower.failing && w.lacksNothing() && w.Gap() == Gap{}:
 		return op.Guarded
 	}
 	return op.GuardAwaitsTower
