@@ -167,6 +167,9 @@ func (p *payment) checkSecondStagePunished() {
 		if _, claimed := bolt3.PreimageIn(second.TxIn[input].Witness); claimed {
 			continue // The tower still had the phone's claim, so there is no second stage.
 		}
+		if bolt3.PunishesDelayed(second.TxIn[input].Witness) {
+			continue // That is the cheat's balance, which happens to have the payment's amount.
+		}
 		if !e.punishedInTime(wire.OutPoint{Hash: second.TxHash(), Index: uint32(input)}) {
 			e.fail("%v can keep the second stage of %v, on a channel which its peer called guarded", e, p)
 		}
