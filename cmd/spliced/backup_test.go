@@ -114,6 +114,7 @@ func (c *changing) recoverAll() {
 	clitest.Start(c.hub...)
 	require.False(c, recoveryOf(hub).Needed)
 	c.Until("the new channel is open", func() bool { return clitest.AtRest(hub.Channel(opened.Channels[0])) })
+	hub.Text("recover", "--retries-ended")
 	require.NotNil(c, c.insist(&phone{Machine: hub}, "keysend", c.bob.ID, "1000sat", "--key", "anew", "--json"))
 }
 

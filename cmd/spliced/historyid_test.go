@@ -107,3 +107,24 @@ func TestASealedRestoreKeepsTheHistory(t *testing.T) {
 	v.alice.Kill()
 	require.Equal(t, history, historyOf(v.restore("next")))
 }
+
+func TestAKeyWithNoHistoryIsUnknownUntilTheRetriesHaveEnded(t *testing.T) {
+	t.Parallel()
+	m := clitest.NewWorld(t).InitNode("shop", 1)[0]
+	clitest.Start(m)
+	m.Stop(syscall.SIGTERM)
+	m.Text("recover", "--declare-stale")
+	clitest.Start(m)
+	m.Text("recover")
+	history := historyOf(m)
+	refused := func(flags ...string) bool {
+		const payee = "0279be667ef9dcbbac55a06295ce870b07029bfcdb2dce28d959f2815b16f81798"
+		return strings.Contains(m.Try(append([]string{"keysend", payee, "1sat"}, flags...)...).Stderr, "--retries-ended")
+	}
+	require.True(t, refused("--key", "old"))
+	require.False(t, refused("--key", "named", "--history", history))
+	require.False(t, refused())
+	m.Text("recover", "--retries-ended")
+	require.False(t, refused("--key", "new"))
+	require.True(t, refused("--key", "old"))
+}

@@ -65,7 +65,7 @@ A debt from before format 8 is named by its peer, its amount and the digits. See
 
 It costs 11 vB, and 4 for each debt. A funding holds at most 20 repayments, since more would not relay. Format 8 has three more fields.
 
-## What remains
+## What remained in 0.6.0
 
 **No fix is possible for a key that first returns after `recover`**, unless somebody else has kept it (`TestOpenBugAPaymentToAnAddressThatIsRetriedAfterARecoveryIsMadeAgain`). The disk and the request have the same bytes whether the lost state paid under that key or never saw it,
 and one must be refused while the other must be paid. A Lightning address's server gives a new invoice at each call, and LNURL has no field by which it would know a repeat. Another implementation or an earlier release keeps no keysend's tag.
@@ -80,3 +80,19 @@ But a withdrawal under another key did the same, and so double-spent a lost one 
 The node cannot tell the two requests apart, so the cure was dropped.
 
 An opening with no push is made again, and costs its fee. The restore has closed the first channel, so its caller still ends with one. The wallet does not see a younger channel that the peer funded, or follow one through a splice.
+
+## A key with no history, after 0.6.0
+
+The two requests do have the same bytes, but both can be refused, since a caller can now say which is new: it names a history. So a restored shard binds no key that it lacks for a keysend, an address or an offer, if the caller chose the key and named no history (`restore/retries.go`).
+That lasts for 30 days, or until `Recover` says that the retries have ended. The API only marks the binding, so a node that was never restored pays nothing for it.
+
+**Tests.** `TestAPaymentToAnAddressThatIsRetriedAfterARecoveryGetsNoSecondInvoice` replaces the expected failure. See also `TestAKeyWithNoHistoryNeitherPaysNorFailsLongAfterARecovery`, `TestAKeyWithNoHistoryIsUnknownUntilTheRetriesHaveEnded`,
+and the simulator's `TestARestoredHubCarriesOutNoKeyAgainThatHasNoHistory`, whose seeds `TestAKeyWithNoHistoryIsCaughtBeingCarriedOutTwice` plays without the rule.
+
+**Cost.** After a restore, a program that sends keys and no history can make none of these three payments until its operator or app has ended the wait. It needs format 10.
+
+**Where the rule stops, and why.**
+
+- A wallet from its seed is left out (`TestOpenBugAWalletFromItsSeedPaysARetriedAddressAgain`). That is how a user moves to a new phone, whose app has no old keys, and an app of 0.6.0 could not end the wait.
+- A review that a peer's mere word has begun is left out, or any peer could stop those payments.
+- Withdrawals and openings are left out. The chain and the mempool already stop nearly all their repeats, and they are how a restored node gets its money out and its channels back.

@@ -45,6 +45,9 @@ func inHistory(ctx context.Context, n *node.Node, request any, call func(context
 	if err := checkHistoryField(request, n.RequiresHistory()); err != nil {
 		return nil, err
 	}
+	if r, ok := request.(keyedRequest); ok && r.GetIdempotencyKey() != "" && r.GetHistory() == "" {
+		return call(node.WithoutHistory(ctx))
+	}
 	r, ok := request.(interface{ GetHistory() string })
 	if !ok || r.GetHistory() == "" {
 		return call(ctx)

@@ -18,8 +18,8 @@ func (s *service) GetRecovery(ctx context.Context, _ *pb.GetRecoveryRequest) (*p
 	return &pb.GetRecoveryResponse{Recovery: s.recoveryView(r)}, nil
 }
 
-func (s *service) Recover(ctx context.Context, _ *pb.RecoverRequest) (*pb.RecoverResponse, error) {
-	r, err := s.node.Recover(ctx)
+func (s *service) Recover(ctx context.Context, request *pb.RecoverRequest) (*pb.RecoverResponse, error) {
+	r, err := s.node.Recover(ctx, &op.Recover{RetriesEnded: request.RetriesEnded})
 	if err != nil {
 		return nil, err
 	}

@@ -18,6 +18,8 @@ func (a *app) recoverCommand() *cobra.Command {
 If you still have the current directory, stop the node and put that back instead. Otherwise this command
 asks each peer to close its channel, and lets the node take new requests and new channels. The node has
 forgotten the idempotency keys since the backup, so first make sure that no client still retries an older call.
+For 30 days it refuses a keysend, or a payment to an address or an offer, whose key is new to it and comes
+without a history. Once no such retry can come, end that with --retries-ended.
 
 On a node whose directory is not stale, it does nothing. A node on a new host cannot tell a backup from
 a move, so use --declare-stale on each of its machines before you start them. Where another copy has
@@ -25,13 +27,14 @@ run, a machine may refuse to start until it is given either that or --declare-cu
 	status := c.Flags().Bool("status", false, "only show whether a recovery is needed, and how far it has come")
 	stale := c.Flags().Bool("declare-stale", false, "only tell this stopped machine that its directory is a restored backup; all its channels will have to close")
 	current := c.Flags().Bool("declare-current", false, "only tell a machine that has refused to start that its directory is no backup; if it is one, its channels can be forfeited")
-	c.MarkFlagsMutuallyExclusive("status", "declare-stale", "declare-current")
+	ended := c.Flags().Bool("retries-ended", false, "also say that no client still retries a call from before the restore")
+	c.MarkFlagsMutuallyExclusive("status", "retries-ended", "declare-stale", "declare-current")
 	ask := remote(a, c,
 		func(ctx context.Context, node api.Client, _ []string) (*pb.GetRecoveryResponse, error) {
 			if *status {
 				return node.GetRecovery(ctx, &pb.GetRecoveryRequest{})
 			}
-			r, err := node.Recover(ctx, &pb.RecoverRequest{})
+			r, err := node.Recover(ctx, &pb.RecoverRequest{RetriesEnded: *ended})
 			return &pb.GetRecoveryResponse{Recovery: r.GetRecovery()}, err
 		},
 		func(p *page, r *pb.GetRecoveryResponse) {

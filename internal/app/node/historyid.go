@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 
+	"harborlane.example/spliced/internal/base/format"
 	"harborlane.example/spliced/internal/contract/group"
 	"harborlane.example/spliced/internal/contract/op"
 )
@@ -35,4 +36,16 @@ func (n *Node) InHistory(ctx context.Context, named string) (context.Context, er
 func EndedHistory(ctx context.Context) *op.Error {
 	refusal, _ := ctx.Value(endedKey{}).(*op.Error)
 	return refusal
+}
+
+type noHistoryKey struct{}
+
+// WithoutHistory returns the context for a call whose caller has chosen a key, and named no history.
+func WithoutHistory(ctx context.Context) context.Context {
+	return context.WithValue(ctx, noHistoryKey{}, true)
+}
+
+// lacksHistory is for op.BindKey.NoHistory.
+func lacksHistory(ctx context.Context) bool {
+	return ctx.Value(noHistoryKey{}) != nil && format.Has(format.AwaitedRetries)
 }

@@ -105,7 +105,7 @@ func (n *Node) fetchOnce(ctx context.Context, arrived time.Time, key string, cho
 	if err != nil {
 		return "", unheard(err)
 	}
-	b := &op.BindKey{Key: key, Salt: bound.Salt, Digest: digest}
+	b := &op.BindKey{Key: key, Salt: bound.Salt, Digest: digest, NoHistory: lacksHistory(ctx)}
 	kept := sha256.Sum256(b.Digest[:])
 	var obstacle error
 	if len(b.Salt) == 0 {
@@ -116,7 +116,7 @@ func (n *Node) fetchOnce(ctx context.Context, arrived time.Time, key string, cho
 	}
 	b.Former = kept
 	if obstacle != nil && chosen {
-		if _, err := n.storeBinding(ctx, &op.BindKey{Key: key, Digest: kept, Former: b.Digest}); err != nil {
+		if _, err := n.storeBinding(ctx, &op.BindKey{Key: key, Digest: kept, Former: b.Digest, NoHistory: b.NoHistory}); err != nil {
 			return "", err
 		}
 	}

@@ -219,3 +219,30 @@ func TestAnAddressIsNotPaidAgainUnderAnotherToken(t *testing.T) {
 		})
 	}
 }
+
+func TestAKeyWithNoHistoryNeitherPaysNorFailsLongAfterARecovery(t *testing.T) {
+	for name, pay := range map[string]func(ctx context.Context, m *machine, restored bool) error{
+		"a keysend": func(ctx context.Context, m *machine, _ bool) error {
+			return paid(m.Keysend(ctx, &Keysend{Key: "k", Payee: m.stage.phone.ID, Amount: 1000}))
+		},
+		"an address": func(ctx context.Context, m *machine, _ bool) error {
+			return paid((&addressServer{stage: m.stage}).pay(ctx, m))
+		},
+		"an address whose server now refuses": func(ctx context.Context, m *machine, restored bool) error {
+			return paid((&addressServer{stage: m.stage, down: restored}).pay(ctx, m))
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			onStage(t, func(s *stage) {
+				ctx, old := WithoutHistory(s.t.Context()), s.hub.Backup()
+				require.NoError(s.t, pay(ctx, s.machine(), false))
+				s.hub.RollBack(old)
+				s.hub.Recover()
+				s.wait(2 * time.Hour)
+				s.hub.Crash()
+				err := pay(ctx, s.machine(), true)
+				require.True(s.t, hasCode(err, op.OutcomeUnknown), "%v", err)
+			})
+		})
+	}
+}

@@ -98,7 +98,7 @@ func (n *Node) Keysend(ctx context.Context, r *Keysend) (*op.Payment, error) {
 		return nil, err
 	}
 	b := bindingOf(pay.Key)
-	b.Salt = make([]byte, saltSize)
+	b.Salt, b.NoHistory = make([]byte, saltSize), lacksHistory(ctx)
 	rand.Read(b.Salt)
 	if r.Key != "" {
 		tag := ln.NewKeysendTag(n.ring.Secret("keysend tag", b.Digest[:]), r.Payee)

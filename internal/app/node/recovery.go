@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"harborlane.example/spliced/internal/base/format"
 	"harborlane.example/spliced/internal/contract/group"
 	"harborlane.example/spliced/internal/contract/op"
 	"harborlane.example/spliced/internal/money/recovery"
@@ -17,18 +18,26 @@ func (n *Node) Recovery(ctx context.Context) (*op.Recovery, error) {
 }
 
 // Recover has a node go on from a stale backup. On any other it does nothing, so it is safe to repeat.
-func (n *Node) Recover(ctx context.Context) (*op.Recovery, error) {
+func (n *Node) Recover(ctx context.Context, order *op.Recover) (*op.Recovery, error) {
+	if order.RetriesEnded {
+		has, err := n.clusterHas(ctx, format.AwaitedRetries, group.Control)
+		if err != nil {
+			return nil, err
+		} else if !has {
+			return nil, &op.Error{Code: op.Unsupported, Field: "retries_ended", Message: "needs the upgrade to be finalized"}
+		}
+	}
 	if n.vault != nil {
 		n.vault.shipper.HubIsGone()
 	}
-	if r, err := n.Recovery(ctx); err != nil || *r == (op.Recovery{}) { // A copy that is only looked at must leave the mark alone.
+	if r, err := n.Recovery(ctx); err != nil || *r == (op.Recovery{}) && !order.RetriesEnded { // A copy that is only looked at must leave the mark alone.
 		return r, err
 	}
 	// The mark must follow this disk before anything is signed on it.
 	if err := n.cfg.Host.AcceptDisk(); err != nil {
 		return nil, op.Errorf(op.Unavailable, "cannot write the freshness mark: %v", err)
 	}
-	return n.sumRecovery(ctx, &op.Recover{})
+	return n.sumRecovery(ctx, order)
 }
 
 // acceptOnceRecovered is for a cluster's machine that has started on a stale disk. Recover may be called on another.

@@ -45,6 +45,8 @@ const (
 	KeyClaims Feature = 10
 	// AwaitedChannels is the list of those that have yet to confirm a resumed wallet, and op.Recovery.Unconfirmed.
 	AwaitedChannels Feature = 10
+	// AwaitedRetries is op.BindKey.NoHistory, op.Recover.RetriesEnded, and a review's record of that.
+	AwaitedRetries Feature = 10
 )
 
 // Links and leads.

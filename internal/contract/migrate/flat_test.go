@@ -25,7 +25,7 @@ var leftOut = regexp.MustCompile(strings.Join([]string{
 	// Advice on how to retry is walked only by the answers that carry it.
 	`\.(RetryAfter|Refusals|RefusedAgo)$`,
 	// A binding that rides with its payment has only a key and a digest.
-	`\.Bind\.(Former|Salt|Twin)`,
+	`\.Bind\.(Former|Salt|Twin|NoHistory)`,
 	// An HTLC is divided between a key and two rows. ClaimedAt and Sound last only until a restart.
 	`^commitments\.(add|end)Record\.(ID|Incoming|Preimage|ClaimedAt|Sound)\b`,
 	`^commitments\.endRecord\.(Add|Origin)\b`,

@@ -64,6 +64,8 @@ type BindKey struct {
 	Salt []byte `cbor:"4,keyasint,omitzero"`
 	// Twin, if set, is another token's name for the key. If that stands for the same request, nothing is bound.
 	Twin string `cbor:"5,keyasint,omitzero"`
+	// NoHistory says that a caller has chosen the key and named no history, and that nothing else would stop a second payment.
+	NoHistory bool `cbor:"6,keyasint,omitzero"`
 }
 
 // TwinMark begins the name of a key that a narrow token has used. That is bound where the admin's name for it would be.

@@ -7,7 +7,10 @@ import (
 
 // Recover has a group whose disk is stale go back to work, and ask the peers of its old channels to close them.
 // Any group answers with its Recovery, and one that is not halted does nothing else.
-type Recover struct{}
+type Recover struct {
+	// RetriesEnded says that no caller still retries a key from before the restore. A shard takes that whether it is halted or not.
+	RetriesEnded bool `cbor:"1,keyasint,omitzero"`
+}
 
 // GetRecovery asks one group for its Recovery.
 type GetRecovery struct{}

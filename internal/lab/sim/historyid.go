@@ -19,16 +19,26 @@ type retriedKey struct {
 	invoice      []byte
 }
 
-// retryKeys gives every node such clients. With named false they leave the history out, as those of 0.5.0 do.
-func (w *world) retryKeys(named bool) {
+// retrying is how such a client's calls reach their shard.
+type retrying int
+
+const (
+	withHistory retrying = iota
+	withoutHistory
+	// unguarded calls have no history, and the shard is not told so.
+	unguarded
+)
+
+// retryKeys gives every node such clients.
+func (w *world) retryKeys(as retrying) {
 	if w.calmAt > 0 && !w.storming {
 		return
 	}
 	w.after(time.Second, func() {
 		for _, n := range where(w.nodes, func(n *node) bool { return w.storming && !n.gone && n.oneIn(2) }) {
-			n.withHistory(func(h *op.HistoryID) { (&retriedKey{node: n, key: n.newKey(), history: h.ID}).try(named) })
+			n.withHistory(func(h *op.HistoryID) { (&retriedKey{node: n, key: n.newKey(), history: h.ID}).try(as) })
 		}
-		w.retryKeys(named)
+		w.retryKeys(as)
 	})
 }
 
@@ -40,17 +50,17 @@ func (n *node) withHistory(do func(*op.HistoryID)) {
 	})
 }
 
-func (k *retriedKey) try(named bool) {
+func (k *retriedKey) try(as retrying) {
 	n := k.node
 	n.withHistory(func(current *op.HistoryID) {
 		refusal, restored := current.Check(k.history), n.amnesiac
 		if refusal != nil && n.sound() && !n.moved() {
 			n.fail("%v has lost nothing, and its history id has changed", n)
 		}
-		if !named {
+		if as != withHistory {
 			refusal = nil
 		}
-		bind := &op.BindKey{Key: k.key, Digest: [32]byte{1}, Salt: binary.BigEndian.AppendUint64(nil, uint64(n.now))}
+		bind := &op.BindKey{Key: k.key, Digest: [32]byte{1}, Salt: binary.BigEndian.AppendUint64(nil, uint64(n.now)), NoHistory: as == withoutHistory}
 		device := n.machines[0]
 		n.call(n.shardOf([]byte(k.key)), &op.Keyed{Request: bind, Refusal: refusal}, func(answer any) {
 			n.passGate(func() {
@@ -61,7 +71,7 @@ func (k *retriedKey) try(named bool) {
 					k.judge(answer, refusal != nil)
 				}
 				if n.storming && !n.gone {
-					n.after(n.between(2*time.Second, 8*time.Second), func() { k.try(named) })
+					n.after(n.between(2*time.Second, 8*time.Second), func() { k.try(as) })
 				}
 			})
 		})
@@ -87,6 +97,8 @@ func (k *retriedKey) judge(answer any, ended bool) {
 	switch unnoticed := n.amnesiac && !n.noticedRestore(); {
 	case !ok && ended && k.invoice != nil:
 		n.count("forgotten keys that their history stopped")
+	case !ok && k.invoice != nil && n.amnesiac:
+		n.count("forgotten keys that were stopped without a history")
 	case !ok:
 	case k.invoice == nil:
 		k.invoice = bound.Salt

@@ -16,7 +16,7 @@ func TestAKeyThatNamesItsHistoryIsNeverCarriedOutTwice(t *testing.T) {
 	}
 	reached := map[string]int{}
 	for _, corner := range []string{"", "stale-hub", "seed-hub", "vaults"} {
-		RunMany(t.Context(), 1, seeds, runtime.GOMAXPROCS(0), Options{Corner: corner, sabotage: func(w *world) { w.retryKeys(true) }}, func(r Result) {
+		RunMany(t.Context(), 1, seeds, runtime.GOMAXPROCS(0), Options{Corner: corner, sabotage: func(w *world) { w.retryKeys(withHistory) }}, func(r Result) {
 			if r.Err != nil {
 				t.Errorf("corner %q, seed %d: %v", corner, r.Seed, r.Err)
 			}
@@ -31,13 +31,28 @@ func TestAKeyThatNamesItsHistoryIsNeverCarriedOutTwice(t *testing.T) {
 	}
 }
 
+func TestARestoredHubCarriesOutNoKeyAgainThatHasNoHistory(t *testing.T) {
+	t.Parallel()
+	if testing.Short() || raceEnabled {
+		t.Skip("it takes several seeds")
+	}
+	stopped := 0
+	RunMany(t.Context(), 1, 8, runtime.GOMAXPROCS(0), Options{Corner: "seed-hub", sabotage: func(w *world) { w.retryKeys(withoutHistory) }}, func(r Result) {
+		if r.Err != nil {
+			t.Errorf("seed %d: %v", r.Seed, r.Err)
+		}
+		stopped += r.Counts["forgotten keys that were stopped without a history"]
+	})
+	require.Positive(t, stopped)
+}
+
 func TestAKeyWithNoHistoryIsCaughtBeingCarriedOutTwice(t *testing.T) {
 	t.Parallel()
 	if testing.Short() || raceEnabled {
 		t.Skip("it takes several seeds")
 	}
 	caught := 0
-	RunMany(t.Context(), 1, 8, runtime.GOMAXPROCS(0), Options{Corner: "seed-hub", sabotage: func(w *world) { w.retryKeys(false) }}, func(r Result) {
+	RunMany(t.Context(), 1, 8, runtime.GOMAXPROCS(0), Options{Corner: "seed-hub", sabotage: func(w *world) { w.retryKeys(unguarded) }}, func(r Result) {
 		if r.Err != nil && strings.Contains(r.Err.Error(), "a second invoice") {
 			caught++
 		}

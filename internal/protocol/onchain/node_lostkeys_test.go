@@ -8,7 +8,6 @@ import (
 
 	"harborlane.example/spliced/internal/base/ln"
 	"harborlane.example/spliced/internal/contract/op"
-	"harborlane.example/spliced/internal/lab/openbugs"
 	"harborlane.example/spliced/internal/lab/rig"
 )
 
@@ -63,17 +62,6 @@ func TestAKeyThatComesSoonAfterARecoveryDoesNotReadAsFailed(t *testing.T) {
 	w.Sim.Skip(time.Hour)
 	require.Equal(t, op.PaymentFailed, w.tryPayment(invoice(3)).Status)
 	require.Equal(t, op.Rejected, fetch())
-}
-
-// By then nothing tells the key from a new one.
-func TestOpenBugAKeysendThatIsRepeatedLongAfterARecoveryCanReadAsFailed(t *testing.T) {
-	t.Parallel()
-	w, pay := afterLostPayment(t, 0)
-	w.Sim.Skip(25 * time.Minute)
-	require.Equal(t, op.PaymentUnknown, w.tryPayment(asKeysend(pay, 1)).Status)
-	w.Sim.Skip(10 * time.Minute)
-	status := w.tryPayment(asKeysend(pay, 2)).Status
-	openbugs.Expect(t, "draper-6", status != op.PaymentFailed, "a payment that was made does not read as failed", status)
 }
 
 func TestARetryableFailureOfAnInvoiceThatMayBePaidReadsAsUnknownAndCanBeRetried(t *testing.T) {

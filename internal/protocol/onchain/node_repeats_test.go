@@ -140,16 +140,51 @@ func TestAPaymentToAnAddressThatIsRetriedAcrossARecoveryGetsNoSecondInvoice(t *t
 }
 
 // The address's server gives a new invoice at each call, and the key's binding, which had the first, is lost.
-func TestOpenBugAPaymentToAnAddressThatIsRetriedAfterARecoveryIsMadeAgain(t *testing.T) {
+func TestAPaymentToAnAddressThatIsRetriedAfterARecoveryGetsNoSecondInvoice(t *testing.T) {
 	t.Parallel()
 	w := newPhoneTown(t)
-	old := w.payer.Backup()
-	bind := func(salt byte) any {
-		return w.payer.Groups[group.Shard(0)].Ask(&op.BindKey{Key: "once", Digest: [32]byte{1}, Salt: []byte{salt}})
+	bind := func(key string, salt byte, noHistory bool) any {
+		return w.payer.Groups[group.Shard(0)].Ask(&op.BindKey{Key: key, Digest: [32]byte{1}, Salt: []byte{salt}, NoHistory: noHistory})
 	}
-	first := bind(1)
+	unknown := func(answer any) {
+		require.IsType(t, &op.Error{}, answer)
+		require.Equal(t, op.OutcomeUnknown, answer.(*op.Error).Code)
+	}
+	kept := bind("kept", 1, true)
+	old := w.payer.Backup()
+	require.IsType(t, &op.Bound{}, bind("once", 1, true))
 	w.payer.RollBack(old)
 	w.payer.Recover()
+	w.Advance(24 * time.Hour)
+	w.payer.Crash()
+	w.Heal()
+	unknown(bind("once", 2, true))
+	require.Equal(t, kept, bind("kept", 2, true))
+	require.IsType(t, &op.Bound{}, bind("with a history", 2, false))
+
+	w.payer.Groups[group.Shard(0)].Ask(&op.Recover{RetriesEnded: true})
+	w.payer.Crash()
+	require.IsType(t, &op.Bound{}, bind("new", 2, true))
+	unknown(bind("once", 3, true))
+
+	w.payer.RollBack(w.payer.Backup())
+	w.payer.Recover()
+	unknown(bind("after another restore", 2, true))
+	w.Sim.Skip(31 * 24 * time.Hour)
+	w.payer.Crash()
+	require.IsType(t, &op.Bound{}, bind("a month later", 2, true))
+}
+
+// A wallet from its seed awaits no retries, or none of its user's first payments to an address could be made.
+func TestOpenBugAWalletFromItsSeedPaysARetriedAddressAgain(t *testing.T) {
+	t.Parallel()
+	w := newPhoneTown(t)
+	bind := func(salt byte) any {
+		return w.payer.Groups[group.Shard(0)].Ask(&op.BindKey{Key: "once", Digest: [32]byte{1}, Salt: []byte{salt}, NoHistory: true})
+	}
+	first := bind(1)
+	w.payer.RestoreSeed(1)
+	w.Run()
 	second, bound := bind(2).(*op.Bound)
 	openbugs.Expect(t, "stale-3", !bound || reflect.DeepEqual(first, second), "a key names one invoice")
 }

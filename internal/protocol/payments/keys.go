@@ -42,6 +42,10 @@ func (snd *Sender) bindKey(b *op.BindKey) any {
 func (snd *Sender) bind(b *op.BindKey) *op.Error {
 	stored := snd.env.Get(snd.bindingKey(b.Key))
 	if vacantFor(b, stored) {
+		if b.NoHistory && snd.restore.AwaitsRetries() {
+			snd.env.Put(snd.bindingKey(b.Key), doubtedKey[:])
+			return errDoubtedKey
+		}
 		if owner := snd.env.Get(claimRow(b.Digest, b.Key)); owner != nil {
 			return errClaimed(string(owner))
 		}
@@ -82,7 +86,8 @@ func errClaimed(owner string) *op.Error {
 var doubtedKey = sha256.Sum256([]byte("a key that a lost state may have used"))
 
 var errDoubtedKey = op.Errorf(op.OutcomeUnknown,
-	"this key came while the node ran on a stale backup, before `spliced recover`, so the lost records may have its payment; give a new payment a new key")
+	"the node has been restored, and the records that it has lost may have paid this key. Give a new payment a new key, and send a history with it "+
+		"until `spliced recover --retries-ended` has been run")
 
 // DoubtKey is shown each request while the shard is halted. Only its key tells the retry of a keysend or of a payment to an
 // address from a new one. So a key that has been answered as unknown stays so after the recovery.

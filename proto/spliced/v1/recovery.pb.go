@@ -331,7 +331,10 @@ func (x *GetRecoveryResponse) GetRecovery() *Recovery {
 }
 
 type RecoverRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// No caller still retries a key from before the restore. Until this is said, or for 30 days, Keysend, PayLightningAddress
+	// and PayOffer answer outcome_unknown to a new key without a history. It can be said in a later call.
+	RetriesEnded  bool `protobuf:"varint,1,opt,name=retries_ended,json=retriesEnded,proto3" json:"retries_ended,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -364,6 +367,13 @@ func (x *RecoverRequest) ProtoReflect() protoreflect.Message {
 // Deprecated: Use RecoverRequest.ProtoReflect.Descriptor instead.
 func (*RecoverRequest) Descriptor() ([]byte, []int) {
 	return file_spliced_v1_recovery_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *RecoverRequest) GetRetriesEnded() bool {
+	if x != nil {
+		return x.RetriesEnded
+	}
+	return false
 }
 
 type RecoverResponse struct {
@@ -515,8 +525,9 @@ const file_spliced_v1_recovery_proto_rawDesc = "" +
 	"wallet_key\x18\a \x01(\tR\twalletKey\"\x14\n" +
 	"\x12GetRecoveryRequest\"G\n" +
 	"\x13GetRecoveryResponse\x120\n" +
-	"\brecovery\x18\x01 \x01(\v2\x14.spliced.v1.RecoveryR\brecovery\"\x10\n" +
-	"\x0eRecoverRequest\"C\n" +
+	"\brecovery\x18\x01 \x01(\v2\x14.spliced.v1.RecoveryR\brecovery\"5\n" +
+	"\x0eRecoverRequest\x12#\n" +
+	"\rretries_ended\x18\x01 \x01(\bR\fretriesEnded\"C\n" +
 	"\x0fRecoverResponse\x120\n" +
 	"\brecovery\x18\x01 \x01(\v2\x14.spliced.v1.RecoveryR\brecovery\"\x0f\n" +
 	"\rBackupRequest\"$\n" +

@@ -19,7 +19,7 @@ func (s staleChannels) start(r *service.Registry) {
 		answer.Forgetful = s.Switch.Restore.Forgetful()
 		return answer
 	})
-	service.Answer(r, func(*op.Recover) *op.Recovery { return s.recover() })
+	service.Answer(r, s.recover)
 	s.shareWatched(r)
 }
 
@@ -62,8 +62,11 @@ func (s *Host) heedVault() {
 }
 
 // recover has each of them ask its peer to close.
-func (s staleChannels) recover() *op.Recovery {
+func (s staleChannels) recover(order *op.Recover) *op.Recovery {
 	unconfirmed{s.Host}.giveUp()
+	if order.RetriesEnded {
+		s.Switch.Restore.EndRetries()
+	}
 	if s.Gate.Halted {
 		s.Gate.Lift()
 		s.Switch.Restore.Recovered()

@@ -151,7 +151,8 @@ type review struct {
 	// SetBack is the clock's first reading since it last went behind both At and this.
 	SetBack time.Time `cbor:"11,keyasint,omitzero"`
 	// Halted, if set, is when a proof halted the shard. Until then it took the lost state's keys for new ones.
-	Halted time.Time `cbor:"12,keyasint,omitzero"`
+	Halted  time.Time `cbor:"12,keyasint,omitzero"`
+	Retries retries   `cbor:"13,keyasint,omitzero"`
 }
 
 // restoredBy is a date that nothing of a lost state comes after.
@@ -218,7 +219,7 @@ func (rv *Reviewer) Outdated() { rv.beginReview() }
 func (rv *Reviewer) HaltedByProof() {
 	rv.beginReview()
 	if r := rv.review; r != nil {
-		r.Halted, r.Table, r.After = rv.afterAllRecords(), op.PaymentTable, nil
+		r.Halted, r.Table, r.After, r.Retries = rv.afterAllRecords(), op.PaymentTable, nil, byReview
 		rv.env.Put([]byte(keyspace.Review), codec.Marshal(r))
 	}
 }
@@ -243,7 +244,11 @@ func (rv *Reviewer) Proofs() uint64 {
 func (rv *Reviewer) beginReview() {
 	// One that was begun since the outset has covered all that came before.
 	if r := rv.review; r == nil || r.At.Before(rv.outset.At) || r.At.After(rv.env.Now()) {
+		awaited := rv.AwaitsRetries()
 		rv.replaceReview(rv.Reviewing() && rv.review.Frozen, 0)
+		if awaited {
+			rv.setRetries(retriesAwaited)
+		}
 	}
 }
 

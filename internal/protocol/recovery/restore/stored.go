@@ -31,10 +31,14 @@ func (r *review) merge(other *review) error {
 	}
 	newest := slices.MaxFunc([]time.Time{r.until(), other.until()}, time.Time.Compare)
 	halted := slices.MaxFunc([]time.Time{r.Halted, other.Halted}, time.Time.Compare)
+	retries := r.Retries
+	if retries == retriesEnded || other.Retries == retriesAwaited {
+		retries = other.Retries
+	}
 	if other.restoredBy().After(r.restoredBy()) {
 		*r = *other
 	}
-	r.Newest, r.Halted = newest, halted
+	r.Newest, r.Halted, r.Retries = newest, halted, retries
 	return nil
 }
 

@@ -58,6 +58,7 @@ func (rv *Reviewer) Judge(verdictOf func(ln.ShortID) Verdict) {
 	})
 	if ended {
 		rv.beginReview()
+		rv.setRetries(retriesAwaited)
 	}
 	if len(rv.files.Awaited) < before {
 		rv.saveCopy()
