@@ -235,9 +235,10 @@ func Start(cfg Config) (*Node, error) {
 	n.vault = newVaulted(&cfg)
 	n.peers = peer.NewManager(peer.Config{
 		Key: n.ring.NodeKey(), Chain: *cfg.Params.GenesisHash, Coordinator: cfg.Coordinator, StandardOnly: cfg.StandardOnly, Trampoline: cfg.Trampoline,
-		Locate: n.locate, Moved: n.moved, Heirs: n.heirsOf, Siblings: n.siblings(), Gossiper: n.gossiper(), Messenger: n.messenger, Announced: n.announcedAddrs,
+		Locate: n.locate, Moved: n.moved, Heirs: n.heirsOf, Siblings: n.siblings(), Congested: n.congested(), Gossiper: n.gossiper(), Messenger: n.messenger, Announced: n.announcedAddrs,
 		Route: n.route, Metered: chain.IsLight(cfg.Chain), FullReserve: cfg.AlwaysOn && !cfg.Coordinator, AwaitDial: n.vault.awaitDial, Dial: cfg.Dial, Tap: cfg.Tap, TapTimer: cfg.TapTimer, Panicked: cfg.Host.Panicked(), Log: cfg.Log,
 	})
+	n.admission.Door = n.peers
 	pool, gap := 0, uint32(wallet.PhoneGap)
 	if cfg.Coordinator {
 		pool = control.HubPool

@@ -19,6 +19,14 @@ func (n *Node) siblings() peer.Siblings {
 	return door{n}
 }
 
+// congested is nil on a lone machine, which has no link to judge its network by.
+func (n *Node) congested() func() bool {
+	if n.cfg.Host.Machines() == 1 {
+		return nil
+	}
+	return n.cfg.Host.Congested
+}
+
 func (d door) leaderOf(id ln.NodeID) (machine int, ok bool) {
 	return d.cfg.Host.Leader(d.groupID(d.shardOf(id[:])))
 }
@@ -39,6 +47,8 @@ func (d door) Referred(id ln.NodeID) {
 }
 
 func (d door) Arrived() { d.cfg.Host.Arrived() }
+
+func (d door) KeptOut(within time.Duration) bool { return d.peers.KeptOut(within) }
 
 func (d door) Bypassed() bool { return d.peers.Bypassed() }
 

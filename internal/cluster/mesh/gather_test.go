@@ -2,6 +2,7 @@ package mesh
 
 import (
 	"context"
+	"net"
 	"slices"
 	"sync/atomic"
 	"testing"
@@ -23,7 +24,7 @@ func newWriter(t *testing.T, links int) *writer {
 	t.Cleanup(cancel)
 	for machine := range links {
 		l := w.link(machine)
-		l.setUp(true)
+		l.setUp(new(net.TCPConn))
 		go func() {
 			for turn := time.NewTimer(0); l.awaitWrite(ctx, turn) == nil; {
 				w.writes.Add(1)

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"hash/fnv"
+	"net"
 	"time"
 )
 
@@ -53,13 +54,13 @@ func (l *link) hasRival(address uint64) bool {
 }
 
 // replaceInbound ends the machine's previous connection to us, which it has given up.
-func (l *link) replaceInbound(in *inbound) {
+func (l *link) replaceInbound(in *inbound, raw net.Conn) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if l.inbound != nil {
 		l.inbound.end()
 	}
-	l.inbound = in
+	l.inbound, l.gauge.in = in, counter{conn: raw}
 	l.hungUp.Store(false)
 }
 

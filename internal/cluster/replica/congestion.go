@@ -14,3 +14,16 @@ func (h *Host) NetworkWait() time.Duration {
 	}
 	return max(h.mesh.Backlog(), balance.Congestion(h.Vitals(), h.othersVitals()))
 }
+
+// crowdedFor is how long the network stays full once a crowd is in, with the payments that have waited for it.
+const crowdedFor = 10 * time.Second
+
+// crowded reports whether the machine is letting a crowd in through a full network. It is then slow through no fault of its
+// own, and to move its leads would only bring another crowd.
+func (h *Host) crowded() bool {
+	door := h.gossip.door.Load()
+	return door != nil && (*door).KeptOut(crowdedFor)
+}
+
+// Congested reports whether this machine's network is full.
+func (h *Host) Congested() bool { return h.mesh != nil && h.mesh.Congested() }

@@ -102,6 +102,8 @@ type Door interface {
 	Connections() (open, most int)
 	// Bypassed reports whether peers come only by way of the other machines.
 	Bypassed() bool
+	// KeptOut reports whether a full network has kept callers out so lately.
+	KeptOut(within time.Duration) bool
 	// Map returns the newest map of slots among the groups that lead here, or nil if none does.
 	Map() *slot.Map
 	// Bulletin returns whatever else the node has to tell its other machines.

@@ -70,7 +70,7 @@ func (p *pulses) mates() []int {
 func (h *Host) keepPulse() {
 	ticker := time.NewTicker(beatEvery)
 	defer ticker.Stop()
-	judge, last := newSilences(), time.Now()
+	judge, last, lossy := newSilences(), time.Now(), map[int]bool{}
 	for {
 		select {
 		case <-ticker.C:
@@ -89,7 +89,13 @@ func (h *Host) keepPulse() {
 		judge.beat(max(sinceLast-beatEvery, socket.Lag()))
 		var silent map[int]int
 		for _, machine := range mates {
-			if beats := judge.missed(machine, h.mesh.Silence(machine) < sinceLast, h.mesh.HungUp(machine)); beats > 0 {
+			if now := h.mesh.Lossy(machine); now != lossy[machine] {
+				lossy[machine] = now
+				h.tellCores(func(c *core.Core) { c.SetLossy(machine, now) })
+			}
+			// Under loss, a silence is left to Raft's timers.
+			hungUp := h.mesh.HungUp(machine)
+			if beats := judge.missed(machine, h.mesh.Silence(machine) < sinceLast, hungUp); beats > 0 && (hungUp || !lossy[machine]) {
 				if silent == nil {
 					silent = map[int]int{}
 				}

@@ -80,6 +80,9 @@ func (l *gatedListener) Accept() (net.Conn, error) {
 	return l.wrap(conn), l.gate.wait(context.Background())
 }
 
+// NetListener lets package socket reach the socket.
+func (l *gatedListener) NetListener() net.Listener { return l.Listener }
+
 type gatedConn struct {
 	net.Conn
 	gate *Gate
@@ -97,6 +100,9 @@ func (g *Gate) guard(conn net.Conn) net.Conn {
 	})
 	return c
 }
+
+// NetConn lets package socket reach the socket.
+func (c *gatedConn) NetConn() net.Conn { return c.Conn }
 
 func (c *gatedConn) Read(p []byte) (int, error) {
 	n, err := c.Conn.Read(p)

@@ -87,3 +87,9 @@ func (l *line) close() {
 	l.closed = true
 	l.changed.Broadcast()
 }
+
+func (l *line) length() int {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.size
+}

@@ -40,6 +40,8 @@ type Config struct {
 	Announced func(ln.NodeID) []string
 	// Siblings is nil on a node that has one machine.
 	Siblings Siblings
+	// Congested, if set, reports whether this machine's network is full. It must be quick.
+	Congested func() bool
 	// Gossiper is nil on a node that has no graph.
 	Gossiper Gossiper
 	// Messenger, if set, is given the onion messages.

@@ -40,10 +40,14 @@ func (m *Manager) Serve(listener net.Listener) error {
 			m.admit(socket)
 		}
 	})
+	if m.cfg.Congested != nil {
+		m.running.Go(func() { m.throttleCalls(listener, line) })
+	}
 	for m.ctx.Err() == nil {
 		accepted, err := listener.Accept()
 		switch {
 		case err == nil:
+			m.throttle.calls.Add(1)
 			m.lineUp(socket.Adopt(accepted), line)
 		case m.ctx.Err() != nil:
 		case errors.Is(err, net.ErrClosed):
@@ -76,7 +80,7 @@ func abandoned(caller net.Conn) bool { return socket.HungUp(caller) }
 
 func (m *Manager) admit(socket net.Conn) {
 	var leave func()
-	if !abandoned(socket) && m.admission.paceHandshake(m.ctx.Done()) {
+	if !abandoned(socket) && m.throttle.admit(m.ctx.Done()) && m.admission.paceHandshake(m.ctx.Done()) {
 		leave = m.handshakes.enter(socket, m.ctx.Done())
 	}
 	if leave == nil {

@@ -45,6 +45,7 @@ type Manager struct {
 	handshakes *handshakes
 	turnstile  *turnstile
 	admission  *admission
+	throttle   *throttle
 	workers    *workers.Pool
 	redirects  *redirects
 	bypassed   atomic.Bool
@@ -87,6 +88,7 @@ func NewManager(cfg Config) *Manager {
 		handshakes: newHandshakes(cfg.Limits),
 		turnstile:  newTurnstile(),
 		admission:  newAdmission(cfg.Limits),
+		throttle:   newThrottle(),
 		redirects:  newRedirects(cfg.Limits),
 		guests:     newGuests(),
 		backlog:    backlog{limit: cfg.Limits.AllOutput, links: map[*session]stuck{}},

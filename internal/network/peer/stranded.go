@@ -72,7 +72,9 @@ func (r *redirects) forget(peer ln.NodeID) {
 
 // redirect sends a visitor to its leader, or takes it there if it is stranded and the leader agrees.
 func (m *Manager) redirect(v *visitor, addr string) error {
-	if v.stranded = m.redirects.stranded(v.peer, addr, time.Now()); v.stranded {
+	if m.Congested() { // The peer may come back only because the leader's door has ignored it, and a relay would double its packets for good.
+		m.redirects.forget(v.peer)
+	} else if v.stranded = m.redirects.stranded(v.peer, addr, time.Now()); v.stranded {
 		if m.relay(v, addr) == nil {
 			return nil
 		}

@@ -20,7 +20,7 @@ type Vitals struct {
 	Flushing time.Duration `cbor:"5,keyasint"`
 	// RoundTrip is the median of those to the other machines.
 	RoundTrip time.Duration `cbor:"6,keyasint"`
-	// Loading says that it was loading groups that it has come to lead, which slows everything else.
+	// Loading says that it was loading groups that it has come to lead, or letting a crowd in through a full network. Either slows everything else.
 	Loading bool `cbor:"7,keyasint,omitzero"`
 	// Backlog is how long its messages waited to leave, on average.
 	Backlog time.Duration `cbor:"8,keyasint,omitzero"`

@@ -22,7 +22,7 @@ func (c *Core) Override(id GroupID) bool {
 	if s.overruleVerdict() {
 		return true
 	}
-	needsSidelined := s.state != outside && s.withoutSay() != Nobody && (s.leader == Nobody || s.stalled())
+	needsSidelined := s.state != outside && s.withoutSay() != Nobody && (s.leader == Nobody || s.stalled() || s.lonely())
 	if s.polling == nil && !needsSidelined {
 		return false
 	}

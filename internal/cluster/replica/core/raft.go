@@ -184,6 +184,7 @@ func (s *raftGroup) tick() {
 		s.tickOutside()
 	case s.state == leading:
 		s.tickLeader()
+	case s.silence < s.allowance(s.leader):
 	case s.silence >= s.timeout+s.core.fitness.reluctance() && s.mayLead():
 		s.campaign()
 	case s.state == candidate && s.silence%electionTicks == 0:

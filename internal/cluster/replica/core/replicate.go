@@ -155,13 +155,13 @@ func (s *raftGroup) countCommit() {
 	}
 }
 
-// tickLeader steps down if no majority has answered for an election's time, and otherwise sends the heartbeats that are due.
+// tickLeader steps down if it may have been replaced, and otherwise sends the heartbeats that are due.
 func (s *raftGroup) tickLeader() {
 	g := s.leadership
 	s.silence = 0
 	if s.ticks >= g.countAt {
 		g.countAt = s.ticks + electionTicks
-		if !s.membership.Majority(func(machine int) bool { return machine == s.core.Self || g.progressOf(machine).active }) {
+		if !s.keepsLead() {
 			s.become(following, s.term, Nobody)
 			return
 		}

@@ -84,6 +84,8 @@ func (r *replica) status() Status {
 		status.Role = Leader
 		if s != nil && s.stalled() {
 			status.Reason, status.Blocked = "nothing is committed: a majority of the group's machines, not counting one that is sidelined, must have disks that answer", true
+		} else if s != nil && s.lonely() {
+			status.Reason = "nothing is committed: a majority of the group's machines must be running and reach each other"
 		}
 	case s == nil || !s.member():
 		status.Role = Elsewhere

@@ -6,6 +6,7 @@
 package admission
 
 import (
+	"math"
 	"slices"
 	"sync"
 	"time"
@@ -59,10 +60,20 @@ type Status struct {
 	Rate float64
 }
 
+// Door is where a machine's peers come in.
+type Door interface {
+	// Congested reports whether the machine's network is full, or has just been.
+	Congested() bool
+	// KeptOut reports whether that has kept callers out so lately.
+	KeptOut(within time.Duration) bool
+}
+
 // Controller is shared by the shards that one machine leads, since they share its processors. The zero value is ready for use.
 type Controller struct {
 	// NetworkWait, if set, says how long messages between machines are being queued.
 	NetworkWait func() time.Duration
+	// Door, if set, says what a full network is doing to the machine's callers.
+	Door Door
 
 	mu      sync.Mutex
 	clients []*Client
@@ -146,12 +157,20 @@ func (s *Client) Exchange(now time.Time, report Report) (status Status, decided 
 		c.queue.push(r, now)
 	}
 	c.limiter.observe(now, report, c.inFlight, c.NetworkWait)
+	if c.Door != nil && c.Door.KeptOut(giveWayFor) {
+		c.limiter.giveWay()
+	}
 	c.decide(now)
 	decided, s.decided = s.decided, nil
-	return Status{
+	status = Status{
 		Limiting: c.limiter.active, PerPeer: max(int(c.limiter.limit)/peerShare, leastPerPeer),
 		RetryAfter: max(c.refusals.level(now), shortestRetry), Queueing: c.queue.holdsUp(now), Rate: c.limiter.rate,
-	}, decided
+	}
+	// A peer that must ask pings five times less often, so they ask even if all are admitted.
+	if !status.Limiting && c.Door != nil && c.Door.Congested() {
+		status.Limiting, status.PerPeer = true, math.MaxInt32
+	}
+	return status, decided
 }
 
 func (c *Controller) inFlight(now time.Time) (total int) {

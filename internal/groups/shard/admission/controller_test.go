@@ -140,3 +140,34 @@ func TestEveryRequestIsDecidedInTime(t *testing.T) {
 	require.Equal(t, []*Request{sent}, decided)
 	require.False(t, ask.Admitted || sent.Admitted)
 }
+
+type door struct{ congested, keptOut bool }
+
+func (d *door) Congested() bool            { return d.congested }
+func (d *door) KeptOut(time.Duration) bool { return d.keptOut }
+
+func TestPaymentsGiveWayToACrowdThatAFullNetworkKeepsOut(t *testing.T) {
+	for state, want := range map[door]struct {
+		asks, limited bool
+	}{{}: {}, {congested: true}: {asks: true}, {congested: true, keptOut: true}: {asks: true, limited: true}} {
+		var report Report
+		for range 100 {
+			report.Requests = append(report.Requests, &Request{Payments: 1})
+		}
+		client, admitted := (&Controller{Door: &state}).Join(), 0
+		var status Status
+		for now := epoch; now.Before(epoch.Add(second)); now = now.Add(PollEvery) {
+			var decided []*Request
+			status, decided = client.Exchange(now, report)
+			for _, r := range decided {
+				if r.Admitted {
+					admitted++
+				}
+			}
+			report = Report{InFlight: admitted}
+		}
+		require.Equal(t, want.asks, status.Limiting, "%+v", state)
+		require.Equal(t, want.limited, admitted <= leastLimit, "%+v: %d admitted", state, admitted)
+		require.Positive(t, admitted)
+	}
+}

@@ -1,0 +1,105 @@
+package mesh
+
+import (
+	"net"
+	"time"
+
+	"harborlane.example/spliced/internal/sys/socket"
+)
+
+// The links between machines lose next to nothing while the network has room, so their loss shows that it is full.
+
+const (
+	// A link is lossy if it has lately lost over lossyShare of its packets, and at least leastLost. A full network loses over
+	// congestedShare, which a network that only has a fault seldom does.
+	lossyShare, congestedShare, leastLost = 0.02, 0.06, 1.5
+	// There is one reading in each gaugeEvery at most, and it counts fading times as much as the next.
+	gaugeEvery, fading = 100 * time.Millisecond, 0.9
+	// A network that is full stays so for seconds, while a link that it has stalled shows nothing.
+	lossyFor = 10 * time.Second
+	// congestedFor is a few of a quiet link's packets.
+	congestedFor = 600 * time.Millisecond
+)
+
+// gauge follows the loss of packets between this machine and another, in both directions. The link's mu guards it.
+type gauge struct {
+	out, in       counter
+	carried, lost float64
+	// read is the time of the last reading, and the others those of the last that passed each share.
+	read, lossy, congested time.Time
+}
+
+type counter struct {
+	conn net.Conn
+	seen socket.Segments
+}
+
+// take returns what is new.
+func (c *counter) take() socket.Segments {
+	now, err := socket.Count(c.conn)
+	if err != nil {
+		return socket.Segments{}
+	}
+	return c.advance(now)
+}
+
+// advance keeps the news back while nothing arrives, since a machine that has died loses every packet too.
+func (c *counter) advance(now socket.Segments) (news socket.Segments) {
+	if now.Carried == c.seen.Carried {
+		return news
+	}
+	news = socket.Segments{Carried: now.Carried - c.seen.Carried, Lost: uint32(max(int32(now.Lost-c.seen.Lost), 0))}
+	c.seen = socket.Segments{Carried: now.Carried, Lost: c.seen.Lost + news.Lost}
+	return news
+}
+
+func (g *gauge) note(now time.Time, carried, lost uint32) {
+	g.read, g.carried, g.lost = now, g.carried*fading+float64(carried), g.lost*fading+float64(lost)
+	if lost == 0 || g.lost < leastLost {
+		return
+	}
+	if g.lost > lossyShare*g.carried {
+		g.lossy = now
+	}
+	if g.lost > congestedShare*g.carried {
+		g.congested = now
+	}
+}
+
+// loss takes a reading if one is due.
+func (l *link) loss() (lossy, congested bool) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	g, now := &l.gauge, time.Now()
+	if now.Sub(g.read) >= gaugeEvery {
+		out, in := g.out.take(), g.in.take()
+		g.note(now, out.Carried+in.Carried, out.Lost+in.Lost)
+	}
+	return now.Sub(g.lossy) < lossyFor, now.Sub(g.congested) < congestedFor
+}
+
+// Lossy reports whether packets to or from a machine have lately been lost. Its silence is then more likely TCP's than its own.
+func (m *Mesh) Lossy(machine int) bool {
+	lossy, _ := m.link(machine).loss()
+	return lossy
+}
+
+// patience is how long a connection may be silent before it is given up. Under loss, a new one is harder to make than this is to keep.
+func (l *link) patience() time.Duration {
+	if lossy, _ := l.loss(); lossy {
+		return lossyFor
+	}
+	return patience
+}
+
+// Congested reports whether this machine's own network is full. It then shows on every link that is up, and another machine's only on one.
+func (m *Mesh) Congested() (all bool) {
+	for l := range m.allLinks {
+		_, congested := l.loss()
+		if !congested && l.isUp() {
+			return false
+		}
+		all = all || congested
+	}
+	return all
+}

@@ -1,0 +1,49 @@
+package mesh
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"harborlane.example/spliced/internal/sys/socket"
+)
+
+func TestOnlyALinkThatStillDeliversCountsItsLosses(t *testing.T) {
+	var c counter
+	require.Equal(t, socket.Segments{Carried: 10}, c.advance(socket.Segments{Carried: 10}))
+	require.Zero(t, c.advance(socket.Segments{Carried: 10, Lost: 5}), "the machine may be dead")
+	require.Equal(t, socket.Segments{Carried: 1, Lost: 6}, c.advance(socket.Segments{Carried: 11, Lost: 6}))
+	require.Equal(t, socket.Segments{Carried: 1}, c.advance(socket.Segments{Carried: 12, Lost: 4}), "two had been needless")
+}
+
+// losing returns a mesh whose links have each lost so many of a thousand packets. A negative number is a link that is down.
+func losing(lost ...int) *Mesh {
+	m, later := new(Mesh), time.Now().Add(time.Hour) // No reading is due before then.
+	m.listed.Store(int32(len(lost) + 1))
+	for i, n := range lost {
+		l := m.link(i + 1)
+		l.up = n >= 0
+		l.gauge.note(later, 1000, uint32(max(n, 0)))
+	}
+	return m
+}
+
+func TestAMachineIsCongestedOnlyIfAllItsLinksLoseMuch(t *testing.T) {
+	require.True(t, losing(100, 100).Congested())
+	require.True(t, losing(100, -1).Congested())
+	require.False(t, losing(100, 0).Congested(), "it is the other machine's network that is full")
+	require.False(t, losing(30, 30).Congested(), "a fault loses that much")
+	require.False(t, losing(-1, -1).Congested())
+
+	m := losing(30, 10)
+	require.True(t, m.Lossy(1))
+	require.False(t, m.Lossy(2))
+	require.Greater(t, m.link(1).patience(), m.link(2).patience())
+}
+
+func TestOneLostPacketMakesNoQuietLinkLossy(t *testing.T) {
+	var g gauge
+	g.note(time.Now(), 2, 1)
+	require.Zero(t, g.lossy)
+}

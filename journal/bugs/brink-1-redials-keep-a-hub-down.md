@@ -1,0 +1,26 @@
+# brink-1: after a fault of 2 s, the peers' redials keep a hub down for good
+
+**Found by** the model that tested the hub at its limits, on the real programs behind network cards that were two thirds used.
+
+**How it showed.** A minute after a power cut or a frozen survivor, the hub made no payment, and its machines were still holding elections.
+
+**Cause.** Peers with no link filled the cards. The links between machines stalled, so leaders stepped down and cut off the peers that had come in. Nothing made the peers send less.
+
+**Fix.** A machine measures the loss on its links to the others. While that shows a full network, it keeps its leads, ignores most SYNs, tells its peers to ping less, and lets links come before payments. [The design](../a-full-network.md) has each step's figures.
+
+Each row is one run. The script looks every 5 s, and wants 10 s of goodput.
+
+| Scene | Peers | It serves all its peers again after |
+| --- | --- | --- |
+| A frozen survivor | 0.6.0 | 20 s, which is the script's first look |
+| A power cut | 0.6.0 | 55 s |
+| A power cut | New | 50 s |
+| A frozen survivor, after the loss of a zone and a machine | 0.6.0 | 55 s |
+
+**Still open.** With the cards 80% used, the crowd takes about 75 s to come in. `TestOpenBugACrowdIsInWithinAMinuteThoughItsSYNsTakeMostOfTheNetwork` plays that card on a crude model, in which the crowd never gets in.
+Whether this loop was also the collapse of the three zones has not been checked at full size.
+
+**Tests.** `TestALeaderThatNobodyCanReplaceOutlastsItsPartnersStall`, `TestASilenceThatLossMayExplainEndsALeadOnlyLate`, `TestAMachineIsCongestedOnlyIfAllItsLinksLoseMuch`, `TestACrowdGetsInThroughANetworkThatItsCallsWouldKeepFull`,
+`TestAFullNetworkHasTheDoorIgnoreACrowdAndThenOpenAgain`, `TestPaymentsGiveWayToACrowdThatAFullNetworkKeepsOut` and `TestNobodyIsTakenForStrandedWhileTheNetworkIsFull`.
+
+**Cost.** Two system calls for each link between machines, ten times a second. A silent death amid loss is noticed 7 s later, and a leader with no majority and no possible successor holds calls for 11 s where it refused them after 1.
