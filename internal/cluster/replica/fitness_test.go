@@ -7,6 +7,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
@@ -47,6 +48,7 @@ func TestAnUnfitMachineLeadsNothingUntilItRecovers(t *testing.T) {
 type relocations struct{ atomic.Int32 }
 
 func (*relocations) Bypassed() bool                { return false }
+func (*relocations) KeptOut(time.Duration) bool    { return false }
 func (*relocations) Connections() (open, most int) { return 0, 0 }
 func (*relocations) Relist()                       {}
 func (*relocations) Bulletin() []byte              { return nil }

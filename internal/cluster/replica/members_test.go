@@ -244,6 +244,7 @@ func TestANumberIsNotGivenAgainWhenEveryListOfMachinesIsLost(t *testing.T) {
 type crowded struct{ open atomic.Int32 }
 
 func (*crowded) Bypassed() bool                  { return false }
+func (*crowded) KeptOut(time.Duration) bool      { return false }
 func (d *crowded) Connections() (open, most int) { return int(d.open.Load()), 100 }
 
 func (*crowded) Relist() {}
