@@ -3,6 +3,8 @@ package backup
 import (
 	"context"
 	"encoding/binary"
+	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"testing"
@@ -13,6 +15,7 @@ import (
 	"harborlane.example/spliced/internal/bolt/keys"
 	"harborlane.example/spliced/internal/cluster/replica"
 	"harborlane.example/spliced/internal/cluster/store"
+	"harborlane.example/spliced/internal/cluster/wal"
 	"harborlane.example/spliced/internal/contract/group"
 )
 
@@ -87,5 +90,38 @@ func BenchmarkRoundTrip(b *testing.B) {
 		backingUp, restoring := roundTrip(b, mebibytes)
 		b.ReportMetric(mebibytes/backingUp.Seconds(), "backup-MiB/s")
 		b.ReportMetric(mebibytes/restoring.Seconds(), "restore-MiB/s")
+	}
+}
+
+func TestARestoredDirectoryThatLosesAnyOfItsStateDoesNotStart(t *testing.T) {
+	t.Parallel()
+	rows := store.NewDraft(nil)
+	rows.Put([]byte("key"), []byte("value"))
+	record := rows.Seal()
+	harms := map[string]func(state string) error{"the marker": func(state string) error {
+		markers, _ := filepath.Glob(filepath.Join(state, "marker.manifest.*"))
+		return os.Remove(markers[0])
+	}}
+	for _, fromEnd := range []int{10, 150, 300} {
+		harms[fmt.Sprint("the manifest, at ", fromEnd)] = func(state string) error {
+			manifests, _ := filepath.Glob(filepath.Join(state, "MANIFEST-*"))
+			content, err := os.ReadFile(manifests[0])
+			require.NoError(t, err)
+			content[len(content)-fromEnd] ^= 4
+			return os.WriteFile(manifests[0], content, 0o600)
+		}
+	}
+	for name, harm := range harms {
+		cfg := replica.Config{Dir: t.TempDir()}
+		require.NoError(t, replica.Format(cfg))
+		require.NoError(t, replica.Restore(cfg, func(visit func(replica.Origin, replica.Rows) error) (err error) {
+			for g := range group.Index(3) {
+				err = errors.Join(err, visit(replica.Origin{Group: g, Index: 1}, func(write func([]byte) error) error { return write(record) }))
+			}
+			return err
+		}))
+		require.NoError(t, harm(filepath.Join(cfg.Dir, "state")))
+		_, err := replica.Open(cfg)
+		require.ErrorIs(t, err, wal.ErrCorrupt, name)
 	}
 }

@@ -46,6 +46,7 @@ func fill(cfg Config, backup Backup, inherited *Inheritance) (err error) {
 	if err != nil {
 		return err
 	}
+	defer func() { err = errors.Join(err, db.Close()) }()
 	c := core.New(core.Config{Self: cfg.Self, Machines: cfg.machines(), DB: db, Log: cfg.Log})
 	var groups []AddedGroup // It does no harm that the founding ones are among them.
 	restoreGroup := func(from Origin, rows Rows) error {
@@ -55,7 +56,7 @@ func fill(cfg Config, backup Backup, inherited *Inheritance) (err error) {
 		}
 		return c.Restore(from, withoutMachines(rows))
 	}
-	if err := errors.Join(backup(restoreGroup), db.Close()); err != nil {
+	if err := backup(restoreGroup); err != nil {
 		return err
 	}
 	if err := dir.Save(catalogFile, groups); err != nil {
@@ -69,12 +70,31 @@ func fill(cfg Config, backup Backup, inherited *Inheritance) (err error) {
 	if err := freshness.Succeed(dir, time.Now()); err != nil {
 		return err
 	}
-	// A state without a log would be taken for a directory that has lost its log.
+	if err := beginLog(cfg, dir, db); err != nil {
+		return err
+	}
+	return dir.Started()
+}
+
+// beginLog ends a restore as a checkpoint would, by dropping the log's first segment. A log that had it would count as having
+// every record, and so would hide the loss of any part of the state.
+func beginLog(cfg Config, dir *store.Directory, db *store.DB) error {
+	first, err := wal.Open(cfg.FS, dir.Log, cfg.SegmentBytes, nil)
+	if err != nil {
+		return err
+	}
+	if err := errors.Join(first.Close(), dir.Begin()); err != nil {
+		return err
+	}
 	log, err := wal.Open(cfg.FS, dir.Log, cfg.SegmentBytes, nil)
 	if err != nil {
 		return err
 	}
-	return errors.Join(log.Close(), dir.Begin(), dir.Started())
+	err = errors.Join(db.SetLogStart(log.Segment()), db.Sync())
+	if err == nil {
+		err = log.DropBefore(log.Segment())
+	}
+	return errors.Join(err, log.Close(), wal.SyncDir(cfg.FS, dir.Log))
 }
 
 // withoutMachines leaves out the registry, since a restored node has machines of its own.
