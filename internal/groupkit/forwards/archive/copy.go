@@ -64,7 +64,7 @@ func (a *Archive) Lend(ctx context.Context, conn net.Conn) {
 	var batches []byte
 	for _, s := range segments {
 		if len(batches) == 0 && s.Coverage.Overlaps(lacks) {
-			_ = s.search(ctx, &forwards.Query{}, func(shard group.Index, b *forwards.Batch) { // What comes before any damage is sound.
+			_, _ = a.searchSegment(ctx, s, &forwards.Query{}, func(shard group.Index, b *forwards.Batch) { // What comes before any damage is sound.
 				if lacks[shard].Overlap(b.Span) {
 					batches = appendBatch(batches, shard, codec.Marshal(b))
 				}

@@ -1,7 +1,9 @@
 package archive
 
 import (
+	"cmp"
 	"encoding/binary"
+	"errors"
 	"io"
 
 	"harborlane.example/spliced/internal/base/codec"
@@ -88,15 +90,28 @@ func readSummary(index io.ReaderAt) (s summary, _ error) {
 
 // readBucket returns some postings, among which are all of a term's.
 func readBucket(index io.ReaderAt, t term) ([]posting, error) {
-	var offset [4]byte
-	if _, err := index.ReadAt(offset[:], 4*int64(t%buckets)); err != nil {
+	var offsets [8]byte
+	if _, err := index.ReadAt(offsets[:], 4*int64(t%buckets)); err != nil {
 		return nil, err
 	}
-	body, err := readFrame(index, int64(binary.BigEndian.Uint32(offset[:])))
+	start, next := int64(binary.BigEndian.Uint32(offsets[:])), int64(binary.BigEndian.Uint32(offsets[4:]))
+	body, err := readFrame(index, start)
+	if err != nil {
+		return nil, err
+	}
+	// No checksum covers the offsets, and a wrong one can name another bucket's frame. That ends in the wrong place.
+	end := start + frameHeader + int64(len(body))
+	if t%buckets == buckets-1 {
+		if _, err := index.ReadAt(offsets[:1], end); !errors.Is(err, io.EOF) {
+			return nil, cmp.Or(err, errDamaged)
+		}
+	} else if end != next {
+		return nil, errDamaged
+	}
 	postings := make([]posting, len(body)/postingSize)
 	for i := range postings {
 		n := binary.BigEndian.Uint64(body[i*postingSize:])
 		postings[i] = posting{term(n >> 32), uint32(n)}
 	}
-	return postings, err
+	return postings, nil
 }

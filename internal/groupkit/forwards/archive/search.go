@@ -29,7 +29,7 @@ func (a *Archive) Search(ctx context.Context, q *forwards.Query) (*forwards.Foun
 	for _, s := range segments {
 		var err error
 		if s.Last > window.After && s.First <= window.Through && s.Last >= best.floor {
-			err = s.search(ctx, q, best.add)
+			s, err = a.searchSegment(ctx, s, q, best.add)
 			best.trim()
 		}
 		switch {
@@ -88,12 +88,36 @@ func (b *best) trim() {
 	}
 }
 
-// search shows visit the batches that may have a match, as eachBatch does.
-func (s *segment) search(ctx context.Context, q *forwards.Query, visit func(group.Index, *forwards.Batch)) error {
+// searchSegment shows visit the batches that may have a match, as eachBatch does. If the index fails, it makes a new one. It returns
+// the segment as it has searched it.
+func (a *Archive) searchSegment(ctx context.Context, s *segment, q *forwards.Query, visit func(group.Index, *forwards.Batch)) (*segment, error) {
 	frames, err := s.candidates(q)
-	if err != nil || len(frames) == 0 {
-		return err
+	if err != nil {
+		if s, err = a.reindex(ctx, s, err); err == nil {
+			frames, err = s.candidates(q)
+		}
 	}
+	if err != nil || len(frames) == 0 {
+		return s, err
+	}
+	return s, s.visitFrames(ctx, frames, visit)
+}
+
+func (a *Archive) reindex(ctx context.Context, old *segment, cause error) (*segment, error) {
+	s := newSegment(old.fs, old.dir, old.number)
+	whole, err := s.scan()
+	if err != nil || !whole {
+		return old, cmp.Or(err, cause)
+	}
+	a.cfg.Log.Warn("an index of this machine's history of forwards has failed, and is made again", "file", s.path(indexSuffix), "err", cause)
+	stored := s.snapshot()
+	return s, a.withWriter(ctx, func(w *writer) error {
+		w.replace(old, stored)
+		return nil
+	})
+}
+
+func (s *segment) visitFrames(ctx context.Context, frames []uint32, visit func(group.Index, *forwards.Batch)) error {
 	data, err := s.fs.Open(s.path(dataSuffix))
 	if err != nil {
 		return err

@@ -3,6 +3,7 @@ package archive
 import (
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"math"
 	"strconv"
@@ -84,24 +85,40 @@ func (s *segment) seal() error {
 	return s.fs.Rename(draft, s.path(indexSuffix))
 }
 
-// load reads a segment's summary. Without a good index file, it makes one for the frames before the first bad one.
+// load reads a segment's summary. Without a good index file, it makes one.
 func (s *segment) load() error {
-	data, err := s.fs.Open(s.path(dataSuffix))
-	if err != nil {
+	if s.loadSummary() == nil {
+		return s.measure()
+	}
+	whole, err := s.scan()
+	if err != nil || !whole { // The next start reads it again.
 		return err
 	}
+	if err := s.seal(); err != nil {
+		return err
+	}
+	return s.measure()
+}
+
+// scan indexes the frames before the first bad one. It reports false if a read has failed, which may hide sound ones.
+func (s *segment) scan() (whole bool, _ error) {
+	data, err := s.fs.Open(s.path(dataSuffix))
+	if err != nil {
+		return false, err
+	}
 	defer data.Close()
-	if s.loadSummary() != nil {
-		for {
-			body, err := readFrame(data, s.bytes)
-			if err != nil || s.add(body) != nil {
-				break
-			}
+	for {
+		body, err := readFrame(data, s.bytes)
+		if err != nil {
+			return errors.Is(err, errDamaged) || errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF), nil
 		}
-		if err := s.seal(); err != nil {
-			return err
+		if s.add(body) != nil {
+			return true, nil // It is the first bad one.
 		}
 	}
+}
+
+func (s *segment) measure() error {
 	s.bytes = 0
 	for _, suffix := range []string{dataSuffix, indexSuffix} {
 		info, err := s.fs.Stat(s.path(suffix))

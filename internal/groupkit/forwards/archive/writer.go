@@ -72,6 +72,17 @@ func (w *writer) shelve(s *segment) {
 	w.sealed = slices.Insert(w.sealed, at, s)
 }
 
+// replace gives a sealed segment a new index, unless it has gone. If that cannot be written, it stays in memory.
+func (w *writer) replace(old, s *segment) {
+	if i := slices.Index(w.sealed, old); i >= 0 {
+		if err := s.seal(); err != nil {
+			w.Log.Warn("cannot write an index of this machine's history of forwards", "file", s.path(indexSuffix), "err", err)
+		}
+		w.sealed = slices.Delete(w.sealed, i, i+1)
+		w.shelve(s)
+	}
+}
+
 // write takes batches as appendBatch has joined them.
 func (w *writer) write(batches []byte) error {
 	for {
