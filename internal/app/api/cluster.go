@@ -47,6 +47,11 @@ func (s *service) DrainMachine(ctx context.Context, r *pb.DrainMachineRequest) (
 	if err := s.node.DrainMachine(ctx, int(*r.Machine)); err != nil {
 		return nil, err
 	}
+	if r.AbandonForwards {
+		if err := s.node.AbandonForwards(int(*r.Machine)); err != nil {
+			return nil, err
+		}
+	}
 	return &pb.DrainMachineResponse{Machine: machineView(&s.node.Cluster().Machines[*r.Machine])}, nil
 }
 

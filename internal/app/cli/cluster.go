@@ -211,13 +211,14 @@ func (a *app) addMachine(ctx context.Context, node api.Client, j *joiner) (*pb.A
 }
 
 func (a *app) clusterDrainCommand() *cobra.Command {
-	return remote(a, command("drain MACHINE", "Move all that a machine holds to the others, for good; it may be dead"),
+	var abandon bool
+	c := remote(a, command("drain MACHINE", "Move all that a machine holds to the others, for good; it may be dead"),
 		func(ctx context.Context, node api.Client, args []string) (*pb.DrainMachineResponse, error) {
 			number, err := machineNumber(args[0])
 			if err != nil {
 				return nil, err
 			}
-			return node.DrainMachine(ctx, &pb.DrainMachineRequest{Machine: &number})
+			return node.DrainMachine(ctx, &pb.DrainMachineRequest{Machine: &number, AbandonForwards: abandon})
 		},
 		func(p *page, r *pb.DrainMachineResponse) {
 			p.row(fmt.Sprintf("Machine %d is %s, and holds %d groups. It may be switched off when this returns:",
@@ -225,6 +226,8 @@ func (a *app) clusterDrainCommand() *cobra.Command {
 			p.gap()
 			p.row("  spliced cluster status --wait")
 		})
+	c.Flags().BoolVar(&abandon, "abandon-forwards", false, "stop waiting for its history of forwards, and lose what only it has")
+	return c
 }
 
 func (a *app) clusterOverrideCommand() *cobra.Command {

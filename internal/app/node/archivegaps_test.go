@@ -5,10 +5,10 @@ import (
 	"net"
 	"syscall"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"harborlane.example/spliced/internal/cluster/replica"
 	"harborlane.example/spliced/internal/groupkit/forwards"
 	"harborlane.example/spliced/internal/groupkit/forwards/archive"
 )
@@ -32,19 +32,11 @@ func TestOnlyItsOwnWordExcusesAMachineFromTheHistory(t *testing.T) {
 	require.Equal(t, []int{1, 3}, silent)
 }
 
-func TestADrainedMachineIsAwaitedThroughAShortAbsence(t *testing.T) {
-	heard := time.Unix(1_800_000_000, 0)
-	require.True(t, handOver{}.awaited(true, heard))
-	require.False(t, handOver{}.awaited(false, heard), "it was lost before its drain")
-	answered := handOver{asked: heard.Add(-time.Hour), heard: heard}
-	require.True(t, answered.awaited(false, heard.Add(time.Minute)))
-	require.False(t, answered.awaited(false, heard.Add(handOnGrace)))
-	answered.done = true
-	require.False(t, answered.awaited(true, heard))
-}
-
-func TestADrainedMachineWhoseArchiveNeverAnswersIsGivenUp(t *testing.T) {
-	h := handOver{asked: time.Unix(1_800_000_000, 0)}
-	require.True(t, h.awaited(true, h.asked.Add(time.Minute)))
-	require.False(t, h.awaited(true, h.asked.Add(handOnGrace)))
+func TestADrainedMachineThatHasBeenReachedIsAwaitedUntilItHasHandedOver(t *testing.T) {
+	require.True(t, handOver{}.awaited(true))
+	require.False(t, handOver{}.awaited(false), "it was lost before its drain")
+	for _, linked := range []bool{false, true} {
+		require.True(t, handOver{stage: replica.HandingOver}.awaited(linked))
+		require.False(t, handOver{stage: replica.HandedOver}.awaited(linked))
+	}
 }

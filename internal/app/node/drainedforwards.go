@@ -1,7 +1,6 @@
 package node
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"maps"
@@ -10,18 +9,17 @@ import (
 	"sync"
 	"time"
 
+	"harborlane.example/spliced/internal/base/format"
 	"harborlane.example/spliced/internal/cluster/replica"
+	"harborlane.example/spliced/internal/contract/op"
 	"harborlane.example/spliced/internal/groupkit/forwards"
 )
 
-// A drained machine may have the only copy of some old forwards. So the cluster is not settled until others have them, or that machine is gone.
+// A drained machine may have the only copy of some old forwards. So once it has been reached after its drain, the cluster is not settled
+// until others have them, or the operator gives them up. No silence and no restart ends that wait.
 
-const (
-	// A machine looks every handOnEvery whether they have.
-	handOnEvery = time.Second
-	// handOnGrace is for how long a drained machine may give no answer, as in a restart, before its archive is taken to be lost.
-	handOnGrace = 2 * time.Minute
-)
+// A machine looks every handOnEvery whether they have.
+const handOnEvery = time.Second
 
 // handOvers follows the archives of the drained machines.
 type handOvers struct {
@@ -30,33 +28,35 @@ type handOvers struct {
 }
 
 type handOver struct {
-	// has is what the machine last said that it covers, and heard is when. asked is the time of the first question.
-	has          forwards.Coverage
-	asked, heard time.Time
-	// done says that others have all of that.
-	done bool
+	// stage is the same as in the list of machines, once the format lets that have it.
+	stage replica.HandOver
+	// has is what the machine last said that it covers, if heard.
+	has   forwards.Coverage
+	heard bool
 }
 
-func (h *handOvers) of(machine int) handOver {
+func (h *handOvers) of(machine int, m replica.Member) handOver {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	return h.machines[machine]
+	known := h.machines[machine]
+	known.stage = max(known.stage, m.HandOver)
+	return known
 }
 
-func (h *handOvers) set(machine int, to handOver) {
+func (n *Node) noteHandOver(machine int, to handOver) error {
+	h := &n.handOvers
 	h.mu.Lock()
-	defer h.mu.Unlock()
 	if h.machines == nil {
 		h.machines = map[int]handOver{}
 	}
+	to.stage = max(to.stage, h.machines[machine].stage)
 	h.machines[machine] = to
+	h.mu.Unlock()
+	return n.cfg.Host.NoteHandOver(machine, to.stage)
 }
 
-func (h handOver) awaited(linked bool, now time.Time) bool {
-	if h.asked.IsZero() {
-		return linked
-	}
-	return !h.done && now.Sub(cmp.Or(h.heard, h.asked)) < handOnGrace
+func (h handOver) awaited(linked bool) bool {
+	return h.stage == replica.HandingOver || h.stage == replica.NotSeen && linked
 }
 
 // stillHandingOn lists the drained machines whose forwards are not known to be safe.
@@ -65,7 +65,7 @@ func (n *Node) stillHandingOn() (machines []int) {
 		return nil
 	}
 	for machine, m := range n.cfg.Host.Members() {
-		if m.Drained && n.handOvers.of(machine).awaited(n.cfg.Host.Linked(machine), time.Now()) {
+		if m.Drained && n.handOvers.of(machine, m).awaited(n.cfg.Host.Linked(machine)) {
 			machines = append(machines, machine)
 		}
 	}
@@ -74,17 +74,46 @@ func (n *Node) stillHandingOn() (machines []int) {
 
 func (n *Node) uncopied() string {
 	if machines := n.stillHandingOn(); len(machines) > 0 {
-		return fmt.Sprintf("machine %d is drained, and its history of forwards has yet to be copied", machines[0])
+		return notYetCopied(machines[0])
 	}
 	return ""
+}
+
+func notYetCopied(machine int) string {
+	return fmt.Sprintf("machine %d is drained, and its history of forwards has yet to be copied; keep it running, or give that up with spliced cluster drain %[1]d --abandon-forwards", machine)
+}
+
+// AbandonForwards ends the wait for a drained machine's history of forwards.
+func (n *Node) AbandonForwards(machine int) error {
+	return n.noteHandOver(machine, handOver{stage: replica.HandedOver})
+}
+
+// finalFormat refuses one that would stop a machine which is still handing its forwards over.
+func (n *Node) finalFormat() (format.Number, error) {
+	host := n.cfg.Host
+	final, err := host.FinalFormat()
+	if err != nil || final == host.Version(host.Self()).Format {
+		return final, err
+	}
+	for _, machine := range n.stillHandingOn() {
+		if host.Version(machine).Newest < final {
+			return 0, op.Errorf(op.Busy, "%s", notYetCopied(machine))
+		}
+	}
+	return final, nil
 }
 
 func (n *Node) watchDrainedArchives(ctx context.Context) {
 	for sleep(ctx, handOnEvery) {
 		for machine, m := range n.cfg.Host.Members() {
-			h, linked := n.handOvers.of(machine), n.cfg.Host.Linked(machine)
-			if m.Drained && !h.done && (linked || h.awaited(linked, time.Now())) {
-				n.handOvers.set(machine, n.followHandOver(ctx, machine, h))
+			h := n.handOvers.of(machine, m)
+			if m.Drained && h.awaited(n.cfg.Host.Linked(machine)) {
+				h.stage = replica.HandingOver
+				_ = n.noteHandOver(machine, h) // It fails only as the machine stops.
+				h = n.followHandOver(ctx, machine, h)
+			}
+			if h.stage > m.HandOver || h.heard {
+				_ = n.noteHandOver(machine, h)
 			}
 		}
 	}
@@ -93,17 +122,29 @@ func (n *Node) watchDrainedArchives(ctx context.Context) {
 func (n *Node) followHandOver(ctx context.Context, drained int, h handOver) handOver {
 	ctx, cancel := context.WithTimeout(ctx, archivePatience)
 	defer cancel()
-	h.asked = cmp.Or(h.asked, time.Now())
 	// Its archive grows while it holds a replica, so that is read first.
 	empty := replica.Held(n.cfg.Host.Status(), drained) == 0
-	switch its, err := n.coverageOf(ctx, drained); {
-	case err != nil && (h.heard.IsZero() || n.cfg.Host.Linked(drained)):
-		return h
-	case err == nil && !its.Off:
-		h.has, h.heard = its.Coverage, time.Now()
+	its, err := n.coverageOf(ctx, drained)
+	if err == nil {
+		h.has, h.heard = its.Coverage, true
 	}
-	h.done = empty && n.othersHave(ctx, h.has)
+	has := h.has
+	if !h.heard || err != nil && n.cfg.Host.Linked(drained) {
+		has = n.allForwards()
+	}
+	if empty && n.othersHave(ctx, has) {
+		h.stage = replica.HandedOver
+	}
 	return h
+}
+
+// allForwards is what a machine that does not answer may have.
+func (n *Node) allForwards() forwards.Coverage {
+	all := forwards.Coverage{}
+	for _, shard := range n.shards() {
+		all[shard] = forwards.Spans{{Through: math.MaxInt64}}
+	}
+	return all
 }
 
 func (n *Node) othersHave(ctx context.Context, has forwards.Coverage) bool {
@@ -113,6 +154,8 @@ func (n *Node) othersHave(ctx context.Context, has forwards.Coverage) bool {
 			staying = append(staying, machine)
 		}
 	}
+	// What lies past a shard's head was lost in an override, and is not copied. The heads come first, since they move on.
+	heads := n.headsOf(ctx, slices.Collect(maps.Keys(has)), func() forwards.Stamp { return math.MaxInt64 })
 	archives, silent := coverages(staying, func(machine int) (*forwards.Found, error) { return n.coverageOf(ctx, machine) })
 	if len(archives) == 0 && len(silent) == 0 {
 		return true // No machine that stays wants a history.
@@ -122,7 +165,5 @@ func (n *Node) othersHave(ctx context.Context, has forwards.Coverage) bool {
 		safe.Merge(found.Coverage)
 		safe.Merge(found.Unwanted)
 	}
-	// What lies past a shard's head was lost in an override, and is not copied.
-	heads := n.headsOf(ctx, slices.Collect(maps.Keys(has)), func() forwards.Stamp { return math.MaxInt64 })
 	return !has.Overlaps(safe.MissingUpTo(heads))
 }

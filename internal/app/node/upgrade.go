@@ -39,7 +39,7 @@ const (
 // FinalizeUpgrade commits the cluster to the newest format, after which no earlier release can run in it. It returns
 // that format once every group's rows are in it. A repeat only waits.
 func (n *Node) FinalizeUpgrade(ctx context.Context) (format.Number, error) {
-	final, err := onceReported(ctx, n.cfg.Host.FinalFormat)
+	final, err := onceReported(ctx, n.finalFormat)
 	if err != nil {
 		return 0, err
 	}

@@ -13,6 +13,10 @@ func Has(f Feature) bool { return Active() >= Number(f) }
 const (
 	// RowCounts has a replica's digest say how many rows it has before the penalty history, and whether they were copied.
 	RowCounts Feature = 10
+	// HandOvers has the list of machines say whether others still lack a drained one's history of forwards.
+	HandOvers Feature = 10
+	// UnsoundReports has a replica's report say that its rows cannot be copied.
+	UnsoundReports Feature = 10
 )
 
 // The vault. A wallet that has one runs on one machine, and so always at Newest.

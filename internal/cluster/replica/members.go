@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"harborlane.example/spliced/internal/base/format"
 	"harborlane.example/spliced/internal/contract/op"
 )
 
@@ -15,7 +16,8 @@ type Member struct {
 	// Drained says that it is to hold nothing. Its replicas may still be on their way.
 	Drained bool
 	// Zone names the machines that may fail together with it. It may be empty.
-	Zone string
+	Zone     string
+	HandOver HandOver
 }
 
 // Needed is true of a drained machine too, for as long as a group cannot do without it.
@@ -30,7 +32,7 @@ func (h *Host) members(r roster) []Member {
 	all := make([]Member, r.count(max(1, len(h.cfg.Machines))))
 	for machine := range all {
 		l := r[machine]
-		all[machine] = Member{Mesh: l.Mesh, Peer: l.Peer, Drained: l.Drained, Zone: l.Zone}
+		all[machine] = Member{Mesh: l.Mesh, Peer: l.Peer, Drained: l.Drained, Zone: l.Zone, HandOver: l.HandOver}
 		if machine < len(h.cfg.Machines) {
 			all[machine].Mesh = h.cfg.Machines[machine]
 		}
@@ -131,6 +133,14 @@ func (h *Host) DrainMember(ctx context.Context, machine int) error {
 		return err
 	}
 	return h.spread(ctx, drained)
+}
+
+// NoteHandOver stores a drained machine's stage, and passes it on. It does nothing in a format that has none.
+func (h *Host) NoteHandOver(machine int, stage HandOver) error {
+	if !format.Has(format.HandOvers) {
+		return nil
+	}
+	return h.amend(func(roster) (roster, error) { return roster{machine: {HandOver: stage}}, nil })
 }
 
 // spare reports whether a machine is out of reach while most others, and enough for a group, are within it. However

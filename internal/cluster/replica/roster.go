@@ -17,7 +17,22 @@ type listing struct {
 	// Replicas is revised likewise. It holds for the whole node, and is kept in the listing of machine 0.
 	Replicas         int    `cbor:"12,keyasint,omitzero" json:"replicas,omitempty"`
 	ReplicasRevision uint32 `cbor:"13,keyasint,omitzero" json:"replicas_revision,omitempty"`
+	// HandOver needs format.HandOvers.
+	HandOver HandOver `cbor:"14,keyasint,omitzero" json:"hand_over,omitempty"`
 }
+
+// HandOver says how far a drained machine has got with its history of forwards. It only rises.
+type HandOver uint8
+
+// The stages.
+const (
+	// NotSeen is a machine that has not been reached since its drain.
+	NotSeen HandOver = iota
+	// HandingOver is one that has, and may have forwards that the others lack.
+	HandingOver
+	// HandedOver is one whose forwards the others have, or the operator has given up.
+	HandedOver
+)
 
 // merge has no addresses to choose between, since the registry gives a number once. It still prefers the
 // greater, so that no order of merging can matter. Draining is for good.
@@ -31,7 +46,7 @@ func (l listing) merge(other listing) listing {
 	if cmp.Or(cmp.Compare(other.ReplicasRevision, l.ReplicasRevision), cmp.Compare(other.Replicas, l.Replicas)) > 0 {
 		l.Replicas, l.ReplicasRevision = other.Replicas, other.ReplicasRevision
 	}
-	l.Drained = l.Drained || other.Drained
+	l.Drained, l.HandOver = l.Drained || other.Drained, max(l.HandOver, other.HandOver)
 	return l
 }
 

@@ -780,9 +780,11 @@ func (x *AddMachineResponse) GetReplicas() int32 {
 type DrainMachineRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Required.
-	Machine       *int32 `protobuf:"varint,1,opt,name=machine,proto3,oneof" json:"machine,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Machine *int32 `protobuf:"varint,1,opt,name=machine,proto3,oneof" json:"machine,omitempty"`
+	// Stop waiting for its history of forwards to be copied. What only that machine has is lost.
+	AbandonForwards bool `protobuf:"varint,2,opt,name=abandon_forwards,json=abandonForwards,proto3" json:"abandon_forwards,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *DrainMachineRequest) Reset() {
@@ -820,6 +822,13 @@ func (x *DrainMachineRequest) GetMachine() int32 {
 		return *x.Machine
 	}
 	return 0
+}
+
+func (x *DrainMachineRequest) GetAbandonForwards() bool {
+	if x != nil {
+		return x.AbandonForwards
+	}
+	return false
 }
 
 type DrainMachineResponse struct {
@@ -1855,9 +1864,10 @@ const file_spliced_v1_cluster_proto_rawDesc = "" +
 	"\amachine\x18\x01 \x01(\x05R\amachine\x12\x1a\n" +
 	"\bfounders\x18\x02 \x01(\x05R\bfounders\x12/\n" +
 	"\bmachines\x18\x03 \x03(\v2\x13.spliced.v1.MachineR\bmachines\x12\x1a\n" +
-	"\breplicas\x18\x14 \x01(\x05R\breplicas\"@\n" +
+	"\breplicas\x18\x14 \x01(\x05R\breplicas\"k\n" +
 	"\x13DrainMachineRequest\x12\x1d\n" +
-	"\amachine\x18\x01 \x01(\x05H\x00R\amachine\x88\x01\x01B\n" +
+	"\amachine\x18\x01 \x01(\x05H\x00R\amachine\x88\x01\x01\x12)\n" +
+	"\x10abandon_forwards\x18\x02 \x01(\bR\x0fabandonForwardsB\n" +
 	"\n" +
 	"\b_machine\"E\n" +
 	"\x14DrainMachineResponse\x12-\n" +
