@@ -401,7 +401,7 @@ func (c *control) lend(alias ln.ShortID, need wallet.Need, g *letters.Grant) {
 	need.Claimant = alias
 	loan, err := c.wallet.Lender.Lend(channelOwner(alias, true), need)
 	if err != nil {
-		g.Refusal = err.Message
+		g.Refusal, g.Passing = err.Message, c.blocks.Height() < c.blocks.Tip()
 	}
 	g.Coins, g.Contested = loan.Coins, loan.Contested
 	for _, holder := range loan.Recalls {

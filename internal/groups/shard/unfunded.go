@@ -56,7 +56,13 @@ func (s *shard) unfundedNow() *unfunded {
 // noRoom says why a peer cannot open another channel now, or nothing if it can.
 func (s *shard) noRoom(r *remote, m *lnwire.OpenChannel) string {
 	const full = "too many channels are waiting for their funding"
-	switch own := new(unfunded).count(r.channels...).all; {
+	own := new(unfunded).count(r.channels...).all
+	for _, e := range r.channels {
+		if e.Opening.OnTrustUnmined() && !e.Opening.Unproven() {
+			own++
+		}
+	}
+	switch {
 	case own >= maxUnfundedPerPeer:
 		return full
 	case len(r.addrs) > 0, own < ownUnfunded && slices.ContainsFunc(r.channels, func(e *entry) bool { return !e.Opening.Unfunded() }):

@@ -158,6 +158,7 @@ func (c *Channel) Advance() (wake time.Time) {
 	}
 	c.Splicer.AnnounceRequest()
 	c.Backing.returnSpare(c)
+	retry = group.Sooner(retry, c.askWalletAgain())
 	if r, ok := c.phase.(*resolver); ok { // also if it has only just gone on chain
 		wake = r.advance()
 	}

@@ -19,6 +19,8 @@ func (c *Channel) Duty() string {
 	switch {
 	case c.awaitsClose() && (r == nil || !r.monitor.Published()) && c.asksPeerFirst():
 		return "a payment is due to be claimed on chain, unless the peer answers"
+	case c.tower.wallet.behind && c.awaitsWallet():
+		return "a close is waiting for the wallet"
 	case r == nil || c.Closed():
 	case r.frozen.Sweep == nil || r.monitor.AwaitsCoins():
 		return "a close is waiting for the wallet"

@@ -14,7 +14,6 @@ import (
 	"harborlane.example/spliced/internal/chain"
 	"harborlane.example/spliced/internal/keeper/tower"
 	"harborlane.example/spliced/internal/protocol/channel/base"
-	"harborlane.example/spliced/internal/protocol/channel/commitments"
 )
 
 // Warded is a channel as the client of its watchtower sees it.
@@ -38,6 +37,7 @@ type towerState struct {
 	// balance is ours in the peer's oldest unrevoked commitment at the last Mark, and gain is that Mark's.
 	balance ln.Msat
 	gain    uint64
+	wallet  walletWord
 }
 
 // TowerMark changes whenever the tower has something new to learn.
@@ -66,8 +66,12 @@ type ClaimsMark struct {
 // NeedsTower reports whether the channel has commitments that could yet cost us money.
 func (c Warded) NeedsTower() bool { return c.Stored() && !c.Recovers() && !c.Closed() }
 
-// Funded reports whether the channel is worth one of the token's uses. A peer could propose any number that it never funds.
+// Funded reports whether the channel is worth one of the token's uses. A peer could propose any number that it never funds,
+// so one that is taken on trust counts only from its first payment to us.
 func (c Warded) Funded() bool {
+	if c.Opening.OnTrustUnmined() {
+		return c.commits.AckedBalance() > c.Opening.Start.Share || slices.ContainsFunc(c.commits.HTLCs(), c.unclaimed)
+	}
 	return c.Opening.Height != 0 || c.isOpen() || c.commits.AckedNumber() > 0
 }
 
@@ -109,21 +113,6 @@ func (c Warded) claimsMark() (m ClaimsMark) {
 		}
 	}
 	return m
-}
-
-// shortfall is what a close, or one that is put off for want of it, lacks in coins. No coin ends the wait of a disk that may be old.
-func (c Warded) shortfall() (lacks ln.Sat) {
-	r := c.resolver()
-	if r != nil && r.Progress.NeedsCoins {
-		lacks = r.askedFor
-	}
-	deferred := func(h *commitments.HTLC) bool {
-		return h.Incoming && h.Preimage != nil && c.watch.WorthWaitingFor(h) && c.watch.LacksCoin(h) && (r != nil && r.awaitsCoin() || r == nil && c.watch.ReliesOnWindow(h) && !c.Guard.MayBeOld())
-	}
-	if r != nil && r.Progress.NeedsCoins && lacks == 0 || slices.ContainsFunc(c.commits.HTLCs(), deferred) {
-		lacks = max(lacks, c.position().CoinsNeeded())
-	}
-	return lacks
 }
 
 // TowerTerms gives away the tower's key, which cannot be taken back.

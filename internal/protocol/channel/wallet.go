@@ -17,6 +17,9 @@ func (c *Channel) Granted(g *letters.Grant) {
 		}
 		return
 	}
+	if g.Claims {
+		c.hearWallet(g)
+	}
 	if g.Claims && g.Ticket != 0 {
 		c.Backing.granted(g)
 		return

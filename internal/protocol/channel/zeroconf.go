@@ -48,6 +48,9 @@ func (o *opening) Unconfirmed() bool { return o.ZeroConf != nil && !o.ZeroConf.D
 // onTrust reports whether we accepted the channel unconfirmed, and its opener could still take back all that it pays us.
 func (o *opening) onTrust() bool { return o.Unconfirmed() && !o.c.Opener }
 
+// OnTrustUnmined reports whether no block has shown that such a channel's funding exists.
+func (o *opening) OnTrustUnmined() bool { return o.onTrust() && o.Height == 0 && !o.c.Gone() }
+
 // sellerOf returns the peer if an incoming HTLC may pay only an invoice that trusts it, or nil.
 func (o *opening) sellerOf(h *commitments.HTLC) *ln.NodeID {
 	if h.ExtraFee == 0 && !o.onTrust() {

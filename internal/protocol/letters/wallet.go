@@ -148,7 +148,7 @@ type Grant struct {
 	Parents [][]byte      `cbor:"3,keyasint"`
 	Script  []byte        `cbor:"4,keyasint"`
 	Refusal string        `cbor:"5,keyasint"`
-	// Passing says that the wallet will have the coins once some that it has are deep enough, or free.
+	// Passing says that the wallet will have the coins once some that it has are deep enough, or free. For Claims it says that it has blocks to read.
 	Passing bool           `cbor:"6,keyasint,omitzero"`
 	Claims  bool           `cbor:"7,keyasint"`
 	Back    chainhash.Hash `cbor:"8,keyasint,omitzero"`

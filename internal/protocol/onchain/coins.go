@@ -76,6 +76,9 @@ func (c *Monitor) Grant(coins []wallet.Coin, height int32) {
 	}
 }
 
+// AskAgain lets the next Act repeat a Need that the wallet has refused in this block.
+func (c *Monitor) AskAgain() { c.state.RefusedAt = 0 }
+
 // Contest notes the transactions that the wallet has named with the coins of a Grant.
 func (c *Monitor) Contest(coins []wallet.Returned) {
 	for _, r := range coins {

@@ -112,6 +112,8 @@ type Monitor struct {
 	// reported is the last Result.Stall, and recalled says that the wallet wants its coins.
 	reported wallet.Stall
 	recalled bool
+	// hasClaimed says that this run has offered its claims on the mined close.
+	hasClaimed bool
 	// child and towerPlan are for a phone's tower.
 	child     child
 	towerPlan TowerPlan
@@ -277,7 +279,7 @@ type Result struct {
 	WouldBack []chainhash.Hash
 	// Look says that a timeout or a child is waiting only because the mempool is Unseen.
 	Look bool
-	// Searching asks for another Act soon, to read more of the Past or of the LostForwards.
+	// Searching asks for another Act soon, to read more of the Past or of the LostForwards, or to judge by the claims of this one.
 	Searching bool
 	// Stall, if set, is for wallet.NoteStall.
 	Stall *wallet.Stall
@@ -340,6 +342,7 @@ func (t *pass) resolve() {
 		} else if t.snap.Sweep != nil {
 			t.claim()
 			t.notePublished()
+			t.hasClaimed = true
 		}
 		t.Standby = max(t.Standby, t.planForTower())
 		if lacks := t.Standby - t.Coins(); lacks > 0 && len(t.shortages) == 0 {

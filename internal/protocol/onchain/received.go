@@ -67,15 +67,25 @@ func (t *pass) payerView(index int, o *output) PayerView {
 		return refundedIf(o.TimedOut)
 	case t.acknowledged(index):
 		return PayerPaid
+	case before == PayerRefunded && o != nil && t.mayBeRevealed(index):
+		return PayerUnsure
 	case before != PayerPaid:
 		return before
 	case o == nil: // the miners have it, and the peer fails it now
 		return refundedIf(t.Height >= t.Tip)
-	case t.leftUnspent(h, o) && t.state.Revealed.has(index):
+	case !t.leftUnspent(h, o):
+		return PayerPaid
+	case t.mayBeRevealed(index):
 		return PayerUnsure
+	case !t.hasClaimed: // A node that was off may be about to publish its claim.
+		t.result.Searching = t.result.Searching || t.Height >= t.Tip && t.snap.Sweep != nil
+		return PayerPaid
 	}
-	return refundedIf(t.leftUnspent(h, o)) // the peer fails it as it lies
+	return PayerRefunded // the peer fails it as it lies
 }
+
+// mayBeRevealed reports whether the peer could have read a received HTLC's preimage in a claim, ours or our tower's.
+func (t *pass) mayBeRevealed(index int) bool { return t.HasTower || t.state.Revealed.has(index) }
 
 func refundedIf(refunded bool) PayerView {
 	if refunded {
