@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"errors"
 	"maps"
 	"slices"
@@ -30,7 +31,8 @@ type watchtower struct {
 	// downUntil ends an outage.
 	downUntil time.Duration
 	// deaf is sabotage: the tower acknowledges Updates, and takes none after a channel's first.
-	deaf bool
+	deaf  bool
+	first map[curve.Point]*tower.Update
 	// theft is the index in towerThefts of how the hub cheats.
 	theft int
 }
@@ -38,7 +40,7 @@ type watchtower struct {
 var towerTokens = token.Issuer{Secret: curve.Scalar{31: 1}}
 
 func (w *world) startTower() {
-	t := &watchtower{world: w, rows: grouptest.Store{}, theft: w.rand.IntN(len(towerThefts))}
+	t := &watchtower{world: w, rows: grouptest.Store{}, first: map[curve.Point]*tower.Update{}, theft: w.rand.IntN(len(towerThefts))}
 	var err error
 	t.token, err = towerTokens.Issue(token.Terms{Name: "sim", Uses: 1000})
 	w.must(err)
@@ -112,8 +114,9 @@ func (l towerLink) Update(as curve.Scalar, u *tower.Update, done func(*tower.Rep
 		err := errors.New("the connection has ended")
 		switch {
 		case t.now < t.downUntil:
-		case t.deaf && t.rules.Enrolled(caller):
-			report, err = &tower.Report{Height: t.rules.At().Height}, nil
+		case t.deaf:
+			t.first[caller] = cmp.Or(t.first[caller], u)
+			report, err = t.rules.Update(caller, t.first[caller])
 		case t.storming && t.oneIn(10):
 			_, _ = t.rules.Update(caller, u)
 		default:

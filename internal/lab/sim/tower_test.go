@@ -10,7 +10,7 @@ import (
 
 func TestATowerPunishesForPhonesThatAreOffForGood(t *testing.T) {
 	t.Parallel()
-	seeds, want := uint64(9), []string{"tower outages", "balances swept by the tower", "second stages swept by the tower", "payments claimed by the tower"}
+	seeds, want := uint64(9), []string{"tower outages", "balances swept by the tower", "second stages swept by the tower", "payments claimed by the tower", "payments claimed on a phone's own commitment"}
 	if testing.Short() || raceEnabled {
 		seeds, want = 1, nil
 	}

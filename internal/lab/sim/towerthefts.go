@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/btcsuite/btcd/chainhash/v2"
 	"github.com/btcsuite/btcd/wire/v2"
 
 	"harborlane.example/spliced/internal/base/ln"
@@ -14,7 +15,9 @@ import (
 )
 
 // towerThefts are the ways in which the hub robs phones that are off for good. Each seed draws one.
-var towerThefts = []func(w *world, victims []*node){(*world).withholdSignatures, (*world).publishOldCommitments, (*world).timeOutSettledHTLCs}
+var towerThefts = []func(w *world, victims []*node){
+	(*world).withholdSignatures, (*world).publishOldCommitments, (*world).timeOutSettledHTLCs, (*world).stallUntilPhonesClose,
+}
 
 // robAbsentPhones takes the place of the wind-up.
 func (w *world) robAbsentPhones() {
@@ -79,11 +82,47 @@ func (w *world) withholdSignatures(phones []*node) {
 	}
 	w.endRuns(phones)
 	w.bury(w.closeOn(held), claimWindow)
+	w.checkClaimed(held, "payments claimed by the tower")
+}
+
+// stallUntilPhonesClose is the same, but the phones close in their last runs, in a spike that their prepaid claims cannot pay.
+func (w *world) stallUntilPhonesClose(phones []*node) {
+	held := w.offerHeldPayments(phones)
+	for _, n := range phones {
+		n.keepOffline(24 * time.Hour)
+	}
+	for _, p := range held {
+		p.settle()
+	}
+	w.chain.SetFeeRate(ln.SatPerVByte(25))
+	w.sleep(5 * time.Second)
+	w.miner.gap = func() time.Duration { return time.Hour } // A phone that saw its close mined would claim by itself.
+	w.nextBlock()
+	for _, p := range held {
+		p.to.node.call(p.to.shard(), &op.Close{Channel: p.to.alias, Force: true}, nil)
+		p.from.closing, p.from.forcing = true, true
+	}
+	w.sleep(time.Second)
+	var robbed []*end
+	held = where(held, func(p *payment) bool {
+		view := p.to.view()
+		return view.Guard == op.Guarded && view.ClosingTx != chainhash.Hash{}
+	})
+	for _, p := range held {
+		robbed = append(robbed, p.from)
+	}
+	w.endRuns(phones)
+	w.nextBlock()
+	w.bury(robbed, claimWindow)
+	w.checkClaimed(held, "payments claimed on a phone's own commitment")
+}
+
+func (w *world) checkClaimed(held []*payment, counted string) {
 	for _, p := range held {
 		if l := p.from.legOf(p.order.Hash); l.fate != delivered {
 			w.fail("%v is settled on a channel that its payee called guarded, and the tower has not claimed it: %v", p, l)
 		}
-		w.count("payments claimed by the tower")
+		w.count(counted)
 	}
 }
 

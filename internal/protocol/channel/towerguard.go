@@ -67,7 +67,8 @@ func (c Warded) Gap() Gap {
 		return Gap{Reason: "the watchtower has not seen this channel's close, and will not act on it; keep the wallet running"}
 	}
 	if n := c.outOfTowersReach(); n > 0 {
-		return Gap{fmt.Sprintf("the watchtower cannot pay the market for the claims of %d payments on this wallet's own commitment; keep the wallet running", n), true}
+		const reason = "the watchtower cannot pay the market for the claims of %d payments on this wallet's own commitment; keep the wallet running"
+		return Gap{Reason: fmt.Sprintf(reason, n), Lasting: !c.resolver().monitor.AwaitsCoins()}
 	}
 	return Gap{}
 }
