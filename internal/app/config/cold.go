@@ -1,18 +1,17 @@
 package config
 
 import (
-	"bytes"
 	"cmp"
 	"fmt"
-	"slices"
 
 	"harborlane.example/spliced/internal/base/ln"
+	"harborlane.example/spliced/internal/contract/op"
 	"harborlane.example/spliced/internal/money/treasury"
 	"harborlane.example/spliced/internal/network/destination"
 )
 
 // AllowedScripts returns those of wallet.allowed_addresses.
-func (c *Config) AllowedScripts() (scripts [][]byte) {
+func (c *Config) AllowedScripts() (scripts op.AllowedScripts) {
 	for _, address := range c.Wallet.AllowedAddresses {
 		script, _ := destination.AddressScript(address, c.Consensus().Params) // checkCold has seen to it.
 		scripts = append(scripts, script)
@@ -42,7 +41,7 @@ func (c *Config) checkCold() error {
 	}
 	return cmp.Or(
 		expect(c.Role == Hub, "treasury", "is only for a hub"),
-		expect(len(allowed) == 0 || slices.ContainsFunc(allowed, func(s []byte) bool { return bytes.Equal(s, script) }), "treasury.sweep_to", "is not in wallet.allowed_addresses"),
+		expect(allowed.Check(script) == nil, "treasury.sweep_to", "is not in wallet.allowed_addresses"),
 		within("treasury.sweep_keep_sat", t.SweepKeepSat, t.FeeLimitSat, int64(ln.MaxMoney)),
 		within("treasury.sweep_above_sat", t.SweepAboveSat, t.SweepKeepSat+int64(treasury.MinAmount), int64(ln.MaxMoney)),
 	)

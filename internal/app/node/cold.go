@@ -1,24 +1,21 @@
 package node
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 
 	"harborlane.example/spliced/internal/contract/op"
 	"harborlane.example/spliced/internal/money/treasury"
 )
 
-// checkAllowed refuses to pay on chain to a script that the settings do not list. An empty one stands for the node's own wallet.
+// checkAllowed refuses a call at once. The group that would sign checks again.
 func (n *Node) checkAllowed(script []byte) error {
-	allowed := n.cfg.AllowedScripts
-	if len(allowed) == 0 || len(script) == 0 || slices.ContainsFunc(allowed, func(s []byte) bool { return bytes.Equal(s, script) }) {
-		return nil
+	if err := n.cfg.AllowedScripts.Check(script); err != nil {
+		return err
 	}
-	return op.BadField("address", "is not in wallet.allowed_addresses")
+	return nil
 }
 
 const (

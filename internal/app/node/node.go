@@ -105,7 +105,7 @@ type Config struct {
 	// ReadPrices, if set, reads the fees from the settings again.
 	ReadPrices func() (*op.Prices, error)
 	// AllowedScripts, if there are any, are the only ones that a caller may have the node pay on chain.
-	AllowedScripts [][]byte
+	AllowedScripts op.AllowedScripts
 	// Sweep is a hub's rule for a surplus in its wallet.
 	Sweep treasury.Sweep
 	// Treasury has a hub's rules for its own money.
@@ -258,7 +258,7 @@ func Start(cfg Config) (*Node, error) {
 		SettleEvery: cfg.SettleEvery, SettleWait: max(0, cmp.Or(cfg.SettleWait, DefaultHold)),
 		CompleteUpgrade: func(final format.Number) { go upgrades.complete(running, final) },
 		AssignWebhooks:  n.webhooks.Assign,
-		MaxMembers:      cfg.MaxMembers, Fees: cfg.Fees, Birth: cmp.Or(cfg.Birth, cfg.FirstHeight), FromSeed: cfg.Birth != 0, AnchorReserve: cfg.AnchorReserve,
+		MaxMembers:      cfg.MaxMembers, Fees: cfg.Fees, Birth: cmp.Or(cfg.Birth, cfg.FirstHeight), FromSeed: cfg.Birth != 0, AnchorReserve: cfg.AnchorReserve, Allowed: cfg.AllowedScripts,
 		Disk: cfg.Host.Disk(), Pool: pool, Gap: cmp.Or(cfg.WalletGap, gap), Describe: n.describe, Strangers: cfg.Strangers, Clock: time.Now, Glances: cfg.Glances, Observer: cfg.Observer, Log: cfg.Log,
 	}))
 	startShard := n.expectingPeers(shard.Start(n.withTower(n.withGraph(shard.Config{
@@ -267,7 +267,7 @@ func Start(cfg Config) (*Node, error) {
 		Coordinator: cfg.Coordinator, Policy: cfg.Policy, FormerDelta: cfg.FormerDelta, StrictDelta: cfg.StrictDelta, Trampoline: cfg.Trampoline, HoldFor: cfg.HoldFor, Birth: cfg.Birth, FirstHeight: cfg.FirstHeight, MayBeCopy: cfg.MayBeCopy,
 		Disk: n.shardsDisk(), PhoneClaim: shard.PhoneDeadlines.Claim, Treasury: cfg.Treasury, RecordsForwards: cfg.Forwards != nil,
 		Deadlines: n.deadlines(), AskHeights: cfg.Chain.Lookout() != nil, ShortOfSpace: cfg.Host.ShortOfSpace, ShortOfCPU: cfg.Host.ShortOfCPU, DateUnknown: cfg.Host.DateUnknown, Glances: cfg.Glances,
-		SettleEvery: cfg.SettleEvery, KeepsReserve: cfg.AnchorReserve > 0, Accept: cfg.Accept, NoHistory: cfg.NoHistory, Observer: n.observe, Log: cfg.Log, Meters: n.meters,
+		SettleEvery: cfg.SettleEvery, KeepsReserve: cfg.AnchorReserve > 0, Allowed: cfg.AllowedScripts, Accept: cfg.Accept, NoHistory: cfg.NoHistory, Observer: n.observe, Log: cfg.Log, Meters: n.meters,
 		Vault: n.vault.news(), Descent: n.vault.descent(),
 	}))))
 	for i := range cfg.Shards {

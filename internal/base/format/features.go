@@ -58,3 +58,7 @@ const (
 // On chain.
 
 // Wallets and sales.
+const (
+	// BumpLimits stores what a fee limit leaves for the unasked bumps of a wallet's transaction.
+	BumpLimits Feature = 10
+)

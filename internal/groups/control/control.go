@@ -58,6 +58,7 @@ type Config struct {
 	Fees       settlement.Fees
 	// AnchorReserve is how much of the wallet only the fees of closes may use.
 	AnchorReserve ln.Sat
+	Allowed       op.AllowedScripts
 	// Strangers is the same as the shards'.
 	Strangers risk.Strangers
 	// Describe, if set, returns what the node_announcement should say, or nil while the clock cannot be trusted to date one.
@@ -127,7 +128,7 @@ func Start(cfg Config) group.Start {
 		c.blocks = blockcursor.Open(env, cfg.Chain, cfg.Birth)
 		c.feed = feed.Open(c.blocks.Dated())
 		c.blocks.Glances, c.wallet.Stale = cfg.Glances, c.blocks.Stale
-		c.wallet.Log, c.wallet.AnchorReserve, c.wallet.Feed = cfg.Log, cfg.AnchorReserve, c.feed
+		c.wallet.Log, c.wallet.AnchorReserve, c.wallet.Allowed, c.wallet.Feed = cfg.Log, cfg.AnchorReserve, cfg.Allowed, c.feed
 		c.wallet.Pool, c.wallet.Decided = cfg.Pool, c.decided
 		c.wallet.Gap, c.wallet.Restored = cfg.Gap, cfg.Birth != 0 || hasRun
 		c.wallet.FromSeed, c.wallet.MayBeCopy, c.wallet.History = cfg.FromSeed, cfg.Birth != 0 && !cfg.FromSeed, &c.trust.History

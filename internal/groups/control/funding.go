@@ -135,7 +135,7 @@ func (c *control) batch() (batch []*open) {
 	first := slices.MaxFunc(ready, func(a, b *open) int { return cmp.Compare(a.signed, b.signed) })
 	outputs := 0
 	for _, o := range ready {
-		if o.signed == first.signed && o.swapIn == first.swapIn && o.Request.FeeRate == first.Request.FeeRate && (o == first || outputs+len(o.outputs) <= maxOutputs) {
+		if o.signed == first.signed && o.swapIn == first.swapIn && o.boundsBumps() == first.boundsBumps() && o.Request.FeeRate == first.Request.FeeRate && (o == first || outputs+len(o.outputs) <= maxOutputs) {
 			batch, outputs = append(batch, o), outputs+len(o.outputs)
 		}
 	}
@@ -210,6 +210,23 @@ func (o *open) feeLimit() ln.Sat {
 		return ln.MaxMoney
 	}
 	return cmp.Or(o.Request.FeeLimit, op.DefaultChainFeeLimit(o.capacity()))
+}
+
+// boundsBumps reports whether a caller has named its fee limit. It then shares no transaction with those whose bumps have none.
+func (o *open) boundsBumps() bool { return o.Asker == nil && !o.swapIn && o.Request.FeeLimit != 0 }
+
+// bumping keeps every request's share, which goes by its channels, within its limit.
+func (f *funding) bumping() wallet.Bumping {
+	how := wallet.Bumping{Patient: f.opens[0].Request.FeeRate != 0}
+	if !f.opens[0].boundsBumps() {
+		return how
+	}
+	each, channels := ln.MaxMoney/maxOutputs, 0
+	for _, o := range f.opens {
+		each, channels = min(each, o.feeLimit()/ln.Sat(len(o.aliases))), channels+len(o.aliases)
+	}
+	how.FeeLimit = max(f.fee, each*ln.Sat(channels))
+	return how
 }
 
 // coinsPaidFor is how many inputs the prices of a batch's sales pay for, or zero for no limit if it has none. They share the
@@ -293,7 +310,7 @@ func (c *control) collect(f *funding) {
 
 // publish shares the fee among the requests by their channels.
 func (c *control) publish(f *funding) {
-	c.wallet.Send(f.tx, f.coins, f.opens[0].Request.FeeRate != 0)
+	c.wallet.Send(f.tx, f.coins, f.bumping())
 	_, room := c.wallet.Room()
 	c.nextFunding = c.env.Now().Add(max(minGap, horizon/time.Duration(max(room, 4))))
 	id, channels := f.tx.TxHash(), 0

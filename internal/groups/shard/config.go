@@ -34,6 +34,8 @@ type Config struct {
 	Shards int
 	Chain  chain.Source
 	Dialer peer.Dialer
+	// Allowed bounds where splice-outs and closes go.
+	Allowed op.AllowedScripts
 	// Tower is nil on a hub, and on a phone whose settings name none.
 	Tower *Tower
 	// ReachTower, if set, lets such a phone go on with the one that it had. It is nil if the settings decline a tower.

@@ -118,7 +118,7 @@ func (w *World) Node(name string, o Options) *Node {
 	n.Groups = append(n.Groups, n.Mail.Add(group.Control, func(env group.Env) group.App {
 		return control.Start(control.Config{
 			Ring: ring, Shards: o.Shards, Moves: n.shard.Moves, Chain: n.walletView.source(), Coordinator: o.Hub, SettleEvery: o.SettleEvery, SettleWait: o.SettleWait,
-			Strangers: o.Strangers, MaxMembers: o.MaxMembers, Fees: o.Fees, Birth: cmp.Or(n.shard.Birth, n.shard.FirstHeight), FromSeed: n.shard.Birth != 0, Disk: n.shard.Disk, AnchorReserve: o.AnchorReserve, Pool: o.Pool, Describe: n.describe, Observer: n.observe, Log: log,
+			Strangers: o.Strangers, MaxMembers: o.MaxMembers, Fees: o.Fees, Birth: cmp.Or(n.shard.Birth, n.shard.FirstHeight), FromSeed: n.shard.Birth != 0, Disk: n.shard.Disk, Allowed: n.shard.Allowed, AnchorReserve: o.AnchorReserve, Pool: o.Pool, Describe: n.describe, Observer: n.observe, Log: log,
 		})(env)
 	}))
 	for range o.Shards {
@@ -163,6 +163,9 @@ func Events[E any](n *Node) (events []*E) {
 	}
 	return events
 }
+
+// Allow sets wallet.allowed_addresses, from the next start on.
+func (n *Node) Allow(scripts ...[]byte) { n.shard.Allowed = scripts }
 
 // Control returns the control group.
 func (n *Node) Control() *grouptest.Group { return n.Groups[group.Control] }

@@ -12,7 +12,9 @@ import (
 // CloseTo is Close, with our balance paid to a segwit script if one is given. BOLT 2 fixes the script at the first shutdown, so it
 // is taken only before the close begins.
 func (c *Channel) CloseTo(script []byte) *op.Error {
-	switch {
+	switch refusal := c.env.Allowed.Check(script); {
+	case refusal != nil:
+		return refusal
 	case script == nil || bytes.Equal(script, c.Closing.Payout) && !c.Closing.Forced:
 	case !c.offChain() || c.Closing.Wanted || c.Closing.Sealed():
 		return &op.Error{Code: op.Conflict, Field: "address", Message: "the channel is already closing, and its money cannot be sent elsewhere"}

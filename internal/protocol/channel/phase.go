@@ -125,6 +125,7 @@ func (c *Channel) resolver() *resolver {
 func (open) advance(c *Channel) (wake time.Time) {
 	c.Opening.post()
 	wake = c.Splicer.FollowChain()
+	c.Splicer.FailForbidden()
 	if s := c.session; c.Online() {
 		s.announcePolicy()
 		splices := !s.movesToTowerKeys()

@@ -53,7 +53,7 @@ func (w *Wallet) billAt(rate ln.FeeRate, without *published) *bill {
 // strandedBump reports whether p is a bump of a bump that the mempool has refused. A full mempool takes no package of three, so it pays for nothing.
 func (w *Wallet) strandedBump(p *published) bool {
 	refusedBump := func(p *published) bool {
-		return p != nil && p.Own != nil && p.Own.Sweep && !w.sweepsOut(p) && w.refused[p.id]
+		return p != nil && p.Own != nil && w.isBump(p) && w.refused[p.id]
 	}
 	return refusedBump(p) && refusedBump(w.find(p.tx.TxIn[0].PreviousOutPoint.Hash))
 }

@@ -29,7 +29,7 @@ func (r *rig) build(channels int) (tx *wire.MsgTx, coins []Coin) {
 
 func (r *rig) finish(tx *wire.MsgTx, coins []Coin) chainhash.Hash {
 	r.do(func() {
-		r.w.Send(tx, coins, false)
+		r.w.Send(tx, coins, Bumping{})
 		r.w.Release("opening")
 	})
 	return tx.TxHash()

@@ -47,7 +47,7 @@ func (w *Wallet) chargeAskers(b *bill, served []*published, fee ln.Sat) {
 	for _, p := range served {
 		short = union(short, b.pack(p.id))
 	}
-	short = slices.DeleteFunc(short, func(p *published) bool { return b.lacks[p] <= 0 || p.Own.Sweep && !w.sweepsOut(p) })
+	short = slices.DeleteFunc(short, func(p *published) bool { return b.lacks[p] <= 0 || w.isBump(p) })
 	for _, p := range short {
 		part := float64(fee) * float64(b.lacks[p]) / float64(b.lack(short, nil))
 		for _, s := range p.Own.Shares {

@@ -276,10 +276,9 @@ func (w *Wallet) SignBuilt(tx *wire.MsgTx, coins []Coin) {
 	b.Each(len(coins), func(i int) { tx.TxIn[i].Witness = Sign(b, w.ring, h, i, coins[i]) })
 }
 
-// Send signs and publishes a transaction from Build. If it is left out of blocks it is bumped: soon, or if
-// patient only after a day, which suits a rate that the caller chose.
-func (w *Wallet) Send(tx *wire.MsgTx, coins []Coin, patient bool) {
-	w.send(tx, coins, own{BumpAt: w.bumpAt(patient)})
+// Send signs and publishes a transaction from Build.
+func (w *Wallet) Send(tx *wire.MsgTx, coins []Coin, how Bumping) {
+	w.send(tx, coins, w.bumped(how, feeOf(tx, coins)))
 }
 
 func (w *Wallet) send(tx *wire.MsgTx, coins []Coin, o own) *published {

@@ -32,6 +32,8 @@ type own struct {
 	Key string `cbor:"5,keyasint,omitzero"`
 	// Shares says who is charged for its unasked bumps.
 	Shares []Share `cbor:"20,keyasint,omitzero"`
+	// Headroom is what its fee limit still leaves for unasked bumps, or nil if its request named none.
+	Headroom *ln.Sat `cbor:"21,keyasint,omitempty"`
 }
 
 func (w *Wallet) bumpAt(patient bool) int32 {
@@ -83,7 +85,7 @@ func (w *Wallet) bump(r *op.BumpTx, call *group.Call) {
 		for _, member := range ancestors {
 			w.broadcast(member)
 		}
-		payer = w.place(next, r.FeeRate != 0)
+		payer = w.place(next, r.FeeRate != 0, w.charges(b, []*published{p}, next.added))
 	}
 	w.awaitRelay(payer, call)
 }
@@ -135,7 +137,7 @@ func (w *Wallet) chase() (bumped bool) {
 			w.Log.Warn("a transaction of the wallet is overdue, and was not bumped", "txid", late[len(late)-1].id, "error", err)
 			continue
 		}
-		p := w.place(next, false)
+		p := w.place(next, false, w.charges(b, served, next.added))
 		w.chargeAskers(b, served, next.added)
 		w.Log.Info("bumped a transaction of the wallet", "txid", late[0].id, "by", p.id, "fee_sat", p.Own.Fee)
 		bumped = true
@@ -145,10 +147,15 @@ func (w *Wallet) chase() (bumped bool) {
 
 func (w *Wallet) raiseUnasked(f *family, b *bill, late []*published) (*raise, *op.Error) {
 	next, err := w.raise(f, b, late)
-	if err == nil && next.added > w.budget(f) {
+	switch {
+	case err != nil:
+		return nil, err
+	case next.added > w.budget(f):
 		return nil, op.Errorf(op.Rejected, "the bump needs %d sat, which is too much to spend unasked", next.added)
+	case !w.charges(b, late, next.added).withinLimits():
+		return nil, op.Errorf(op.Rejected, "the bump needs %d sat, which is more than the fee limit leaves", next.added)
 	}
-	return next, err
+	return next, nil
 }
 
 // budget is the most that an unasked bump may add. In all, a family may cost a tenth of what it pays out
@@ -332,7 +339,7 @@ func (d *draft) sweep(coins []Coin, script []byte, fee ln.Sat, old *published) (
 }
 
 // place signs and publishes a bump.
-func (w *Wallet) place(next *raise, patient bool) *published {
+func (w *Wallet) place(next *raise, patient bool, parts charges) *published {
 	o := own{Sweep: true, BumpAt: w.bumpAt(patient)}
 	if next.replaces == nil {
 		next.tx.TxOut[0].PkScript = w.NewScript(true)
@@ -345,6 +352,7 @@ func (w *Wallet) place(next *raise, patient bool) *published {
 		}
 	}
 	p := w.send(next.tx, next.coins, o)
+	w.useHeadroom(parts, p)
 	w.answerWith(p)
 	return p
 }

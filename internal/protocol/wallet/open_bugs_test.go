@@ -23,7 +23,7 @@ func bumpsADroppedPair(t *testing.T, rate, estimate ln.FeeRate) bool {
 		r.do(func() {
 			tx, coins, _, err := r.w.Build("opening", []*wire.TxOut{wire.NewTxOut(100_000, chaintest.Anyone)}, Terms{Rate: rate})
 			require.Nil(t, err)
-			r.w.Send(tx, coins, rate < estimate)
+			r.w.Send(tx, coins, Bumping{Patient: rate < estimate})
 			r.w.Release("opening")
 			line = append(line, tx)
 		})

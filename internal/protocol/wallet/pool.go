@@ -130,7 +130,7 @@ func (s *Splitter) Tick() (wake time.Time) {
 	s.wallet.hold(splitOwner, c)
 	coins := []Coin{c.Coin}
 	fee := d.finish(splitOwner, coins)
-	s.wallet.Send(d.tx, coins, false)
+	s.wallet.Send(d.tx, coins, Bumping{})
 	s.wallet.Release(splitOwner)
 	s.wallet.Log.Info("splitting a large coin, to have free ones for openings and settlements", "txid", d.tx.TxHash(), "fee_sat", fee)
 	return s.splitAt

@@ -33,7 +33,7 @@ func (l *Lender) pullChange() {
 		// It must be worth it to the closes, and leave them half of the money.
 		if next, err := w.child(f, b, late, outputs); err == nil && next.added <= min(budget, Sum(outputs)/2) {
 			budget -= next.added
-			p := w.place(next, false)
+			p := w.place(next, false, nil) // The closes bear it, and no fee limit does.
 			w.Log.Info("bumped a transaction whose change a close needs", "txid", late[0].id, "by", p.id, "fee_sat", p.Own.Fee)
 		}
 	}

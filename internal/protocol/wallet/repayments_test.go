@@ -22,7 +22,7 @@ func TestAFullFundingOfRepaymentsPassesForNoOtherDebt(t *testing.T) {
 	r.do(func() {
 		tx, coins, _, err := r.w.Build("opening", append(outputs, MarksOutput(marks)), Terms{Rate: market})
 		require.Nil(t, err)
-		r.w.Send(tx, coins, false)
+		r.w.Send(tx, coins, Bumping{})
 		r.w.Release("opening")
 	})
 	require.Len(t, r.chain.Mempool(), 1)

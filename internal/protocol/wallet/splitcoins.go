@@ -172,7 +172,7 @@ func (l *Lender) cutPieces() {
 	}
 	coins := plain(taken)
 	fee := d.finish(piecesOwner, coins)
-	l.wallet.Send(d.tx, coins, false)
+	l.wallet.Send(d.tx, coins, Bumping{})
 	l.wallet.Release(piecesOwner)
 	l.wants.cut, l.wants.sentAt = d.tx.TxHash(), l.wallet.state.Height
 	l.wallet.Log.Info("cutting coins for the fees of closes", "txid", d.tx.TxHash(), "pieces", pieces, "fee_sat", fee)

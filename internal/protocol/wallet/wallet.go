@@ -112,6 +112,8 @@ type Wallet struct {
 	Log *slog.Logger
 	// AnchorReserve is how much to keep for the fees of closes. It may be set after Load.
 	AnchorReserve ln.Sat
+	// Allowed bounds where withdrawals go. It may be set after Load.
+	Allowed op.AllowedScripts
 	// SwapInReason is why the deposits that SwapIn has returned joined no channel. Its caller sets it.
 	SwapInReason string
 	// Pool is how many coins to keep, so that many transactions can be open at once. It may be set after Load.

@@ -52,7 +52,7 @@ func (w *Wallet) withdraw(r *op.Withdraw) (*op.Withdrawn, *op.Error) {
 	if !txscript.IsWitnessProgram(r.Script) && !txscript.IsPayToPubKeyHash(r.Script) && !txscript.IsPayToScriptHash(r.Script) {
 		return nil, op.BadField("address", "is not of a standard kind")
 	}
-	if err := w.checkNotWithdrawn(r); err != nil {
+	if err := cmp.Or(w.checkNotWithdrawn(r), w.Allowed.Check(r.Script)); err != nil {
 		return nil, err
 	}
 	rate := r.FeeRate
@@ -83,7 +83,9 @@ func (w *Wallet) payAmount(r *op.Withdraw, rate ln.FeeRate) (*op.Withdrawn, *op.
 	if err := op.CheckFeeLimit(fee, limit); err != nil {
 		return nil, err
 	}
-	w.send(tx, coins, own{BumpAt: w.bumpAt(r.FeeRate != 0), Key: r.Key})
+	kept := w.bumped(Bumping{Patient: r.FeeRate != 0, FeeLimit: r.FeeLimit}, fee)
+	kept.Key = r.Key
+	w.send(tx, coins, kept)
 	return &op.Withdrawn{TxID: tx.TxHash(), Fee: fee, Amount: r.Amount}, nil
 }
 

@@ -9,6 +9,7 @@ import (
 	"harborlane.example/spliced/internal/bolt/lsps"
 	"harborlane.example/spliced/internal/chain"
 	"harborlane.example/spliced/internal/contract/group"
+	"harborlane.example/spliced/internal/contract/op"
 	"harborlane.example/spliced/internal/crypto/curve"
 	"harborlane.example/spliced/internal/money/recovery"
 	"harborlane.example/spliced/internal/protocol/channel/commitments"
@@ -34,6 +35,8 @@ type Node struct {
 	Policy   ln.Policy
 	// KeepsReserve says that the wallet keeps coins for the fees of closes.
 	KeepsReserve bool
+	// Allowed bounds where splice-outs and closes go.
+	Allowed op.AllowedScripts
 	// Forwards says that it passes other nodes' payments on.
 	Forwards bool
 	// Trust says whether the Store may be stale.

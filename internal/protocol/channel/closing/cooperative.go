@@ -115,7 +115,7 @@ func (c *Cooperative) Advance() (wake time.Time) {
 	if c.host.HasCandidates() || !c.terms.Opener && !c.host.Standing().Mined || !c.HaveScript() {
 		return wake
 	}
-	if c.host.Online() && !c.pause.Paused() {
+	if c.host.Online() && !c.pause.Paused() && !c.forbidden() {
 		wake = c.negotiate()
 	}
 	return wake
@@ -131,6 +131,8 @@ func (c *Cooperative) noteAgreed() {
 func (c *Cooperative) SlowCloseAlarm() string {
 	switch {
 	case c.Forced || c.host.Standing().Spent:
+	case c.forbidden():
+		return "the close's address is not in wallet.allowed_addresses; list it, or force-close to the wallet"
 	case !c.Signed() && c.ignored > 1:
 		return "the peer does not answer our shutdown, and may be keeping a splice that was never signed; if that lasts, force-close"
 	case !c.Signed():
@@ -141,6 +143,9 @@ func (c *Cooperative) SlowCloseAlarm() string {
 	}
 	return ""
 }
+
+// forbidden reports whether the settings have come to bar the close's address. The peer may have been told it, so it cannot change.
+func (c *Cooperative) forbidden() bool { return !c.Signed() && c.node.Allowed.Check(c.Payout) != nil }
 
 // HaveScript reports whether the close has somewhere to pay us, and asks the wallet if it has not.
 func (c *Cooperative) HaveScript() bool {

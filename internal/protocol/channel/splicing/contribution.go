@@ -31,6 +31,9 @@ func (r *request) share(rate ln.FeeRate, common ln.Weight) (splice.Share, error)
 	if r.Cancelling {
 		return splice.Share{}, errRequestCancelled
 	}
+	if r.forbidden() {
+		return splice.Share{}, errNotAllowed
+	}
 	if r.Inbound != 0 {
 		return r.purchase(rate, common)
 	}

@@ -126,6 +126,9 @@ func leastFee(p op.PriceSplice) ln.Sat {
 
 // admit refuses what could not be carried out on those terms, but for the wallet's part, and returns the fee.
 func (sp *Splicer) admit(r *op.RequestSplice, p *op.PriceSplice) (ln.Sat, *op.Error) {
+	if err := sp.node.Allowed.Check(r.Script); err != nil {
+		return 0, err
+	}
 	switch status := sp.host.Condition().Status; {
 	case status != op.ChannelOpen:
 		return 0, op.Errorf(op.Conflict, "channel %v is %s", sp.host.Alias(), status)

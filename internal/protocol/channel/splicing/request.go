@@ -204,10 +204,15 @@ func (sp *Splicer) CancelSplice(key string) (*op.Splice, *op.Error) {
 	if r.bound() {
 		return nil, op.Errorf(op.Conflict, "the splice of channel %v is signed, and may still confirm", sp.host.Alias())
 	}
-	if p := sp.part(); p != nil && p.holds(r.ID) {
+	return r.drop(op.SpliceCancelled, ""), nil
+}
+
+// drop ends a request that is not bound, and takes our part out of a settlement that was to carry it out.
+func (r *request) drop(status op.SpliceStatus, reason string) *op.Splice {
+	if p := r.sp.part(); p != nil && p.holds(r.ID) {
 		p.leave(errRequestCancelled)
 	}
-	return r.finish(op.SpliceCancelled, ""), nil
+	return r.finish(status, reason)
 }
 
 // detach aborts whatever could still sign for the request. A part that has not fixed our share goes on without it.
