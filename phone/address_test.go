@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"harborlane.example/spliced/internal/app/cli/clitest"
+	"harborlane.example/spliced/internal/app/config"
 	"harborlane.example/spliced/phone"
 	pb "harborlane.example/spliced/proto/spliced/v1"
 )
@@ -45,12 +46,13 @@ func TestASleepingPhoneWithNoChannelIsPaidAtItsAddress(t *testing.T) {
 	info, err := p.GetInfo(ctx, &pb.GetInfoRequest{})
 	require.NoError(t, err)
 
-	// The server has a copy of the hub's settings, and a token for its one call.
+	// The server has only a token for its one call.
 	server, names := w.Machine(t.TempDir(), hub.ID), t.TempDir()
 	token := clitest.Answer[pb.CreateTokenResponse](hub, "token", "create", "addresses", "--methods", "RequestInvoice", "--expires", "never")
 	require.NoError(t, os.WriteFile(filepath.Join(server.Dir, "token"), []byte(token.Secret), 0o600))
-	require.NoError(t, os.WriteFile(filepath.Join(server.Dir, "spliced.toml"), []byte(hub.Read("spliced.toml")), 0o600))
-	server.Background("lnurl-server", domain, names, "--listen", domain)
+	settings, err := config.Dir(hub.Dir).Config()
+	require.NoError(t, err)
+	server.Background("lnurl-server", domain, names, "--listen", domain, "--url", "http://"+settings.API.Listen)
 	require.NoError(t, os.WriteFile(filepath.Join(names, "alice"), []byte(info.NodeId), 0o600))
 	w.Until("the server answers", func() bool {
 		request, _ := http.NewRequestWithContext(ctx, http.MethodGet, "http://"+domain+"/.well-known/lnurlp/alice", nil)

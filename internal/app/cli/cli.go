@@ -37,6 +37,7 @@ type app struct {
 
 	dirFlag string
 	url     string
+	apiCert string
 	json    bool
 	timeout time.Duration
 	// password is that of the seed, once an encrypted one has been read.
@@ -97,6 +98,7 @@ func (a *app) root() *cobra.Command {
 	flags := root.PersistentFlags()
 	flags.StringVarP(&a.dirFlag, "dir", "d", "", "the node's directory (default $SPLICED_DIR, or else ~/.spliced)")
 	flags.StringVar(&a.url, "url", "", "the API to call (default: the one in the directory's settings)")
+	flags.StringVar(&a.apiCert, "api-cert", "", "a `file` with the API's certificate, if no public authority has signed it (default: the one in the directory's settings)")
 	flags.StringVar(&a.passwordFile, passwordFlag, "", "a `file` that holds the password of an encrypted seed (default $"+passwordVariable+", or else ask)")
 	flags.BoolVar(&a.json, "json", false, "print JSON")
 	flags.DurationVar(&a.timeout, "timeout", api.DefaultTimeout, "how long to wait for an answer")

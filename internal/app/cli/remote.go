@@ -110,23 +110,31 @@ func (a *app) client() (api.Client, error) {
 	if err != nil {
 		return nil, err
 	}
-	cfg, err := dir.Config()
-	if err != nil {
-		return nil, err
+	// A caller on another host needs no settings, which hold the node's secrets.
+	var settings config.API
+	if a.url == "" || dir.HasConfig() {
+		cfg, err := dir.Config()
+		if err != nil {
+			return nil, err
+		}
+		settings = cfg.API
 	}
 	token, err := dir.Token()
 	if err != nil {
 		return nil, err
 	}
-	target, err := apiURL(a.url, cfg.API)
+	target, err := apiURL(a.url, settings)
 	if err != nil {
 		return nil, err
 	}
 	var roots *x509.CertPool
-	if cfg.API.TLSCert != "" {
-		if roots, err = trusting(dir.Path(cfg.API.TLSCert)); err != nil {
-			return nil, err
-		}
+	if a.apiCert != "" {
+		roots, err = trusting("--api-cert", a.apiCert)
+	} else if settings.TLSCert != "" {
+		roots, err = trusting("api.tls_cert", dir.Path(settings.TLSCert))
+	}
+	if err != nil {
+		return nil, err
 	}
 	return api.WithAttemptTokens(api.NewClient(target, token, roots, a.keyFields(api.NewClient(target, token, roots)))), nil
 }
@@ -153,17 +161,17 @@ func apiURL(given string, settings config.API) (string, error) {
 }
 
 // trusting returns the system's roots and the node's own certificate, which may be self-signed.
-func trusting(certFile string) (*x509.CertPool, error) {
+func trusting(namedBy, certFile string) (*x509.CertPool, error) {
 	roots, err := x509.SystemCertPool()
 	if err != nil {
 		return nil, err
 	}
 	pem, err := os.ReadFile(certFile)
 	if err != nil {
-		return nil, fmt.Errorf("api.tls_cert: %w", err)
+		return nil, fmt.Errorf("%s: %w", namedBy, err)
 	}
 	if !roots.AppendCertsFromPEM(pem) {
-		return nil, fmt.Errorf("api.tls_cert: %s holds no PEM certificate", certFile)
+		return nil, fmt.Errorf("%s: %s holds no PEM certificate", namedBy, certFile)
 	}
 	return roots, nil
 }

@@ -165,6 +165,12 @@ func (d Dir) Config() (*Config, error) {
 	return c, nil
 }
 
+// HasConfig reports whether the directory may have settings. A caller's has only a token.
+func (d Dir) HasConfig() bool {
+	_, err := os.Stat(d.Path(configFile))
+	return !errors.Is(err, fs.ErrNotExist)
+}
+
 // Token reads the API's token.
 func (d Dir) Token() (string, error) { return d.readToken(tokenFile) }
 
