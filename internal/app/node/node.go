@@ -251,10 +251,11 @@ func Start(cfg Config) (*Node, error) {
 	running, stop := context.WithCancel(context.Background())
 	n.stop = stop
 	upgrades := &upgrader{node: n}
+	halted := func() { upgrades.finalizeStale(running) }
 	n.added.node = n
 	moves := n.added.config()
 	n.add(group.Control, control.Start(control.Config{
-		Ring: n.ring, Shards: cfg.Shards, Moves: moves, Chain: cfg.Chain, Coordinator: cfg.Coordinator,
+		Ring: n.ring, Shards: cfg.Shards, Moves: moves, Halted: halted, Chain: cfg.Chain, Coordinator: cfg.Coordinator,
 		SettleEvery: cfg.SettleEvery, SettleWait: max(0, cmp.Or(cfg.SettleWait, DefaultHold)),
 		CompleteUpgrade: func(final format.Number) { go upgrades.complete(running, final) },
 		AssignWebhooks:  n.webhooks.Assign,
@@ -262,7 +263,7 @@ func Start(cfg Config) (*Node, error) {
 		Disk: cfg.Host.Disk(), Pool: pool, Gap: cmp.Or(cfg.WalletGap, gap), Describe: n.describe, Strangers: cfg.Strangers, Clock: time.Now, Glances: cfg.Glances, Observer: cfg.Observer, Log: cfg.Log,
 	}))
 	startShard := n.expectingPeers(shard.Start(n.withTower(n.withGraph(shard.Config{
-		Ring: n.ring, Params: cfg.Params, Shards: cfg.Shards, Moves: moves, Chain: cfg.Chain, Dialer: n.peers, Prefer: n.peers.Prefer, Learn: n.peers.Learn,
+		Ring: n.ring, Params: cfg.Params, Shards: cfg.Shards, Moves: moves, Halted: halted, Chain: cfg.Chain, Dialer: n.peers, Prefer: n.peers.Prefer, Learn: n.peers.Learn,
 		Recall: n.peers.Recall, Strangers: cfg.Strangers, RenewAfter: cfg.RenewAfter, Named: cfg.Named, Sell: cfg.Sell, NewPrices: &n.prices, Admission: &n.admission, Quarantine: n.quarantine, Clock: time.Now, AlwaysOn: cfg.AlwaysOn, NoForwards: cfg.NoForwards,
 		Coordinator: cfg.Coordinator, Policy: cfg.Policy, FormerDelta: cfg.FormerDelta, StrictDelta: cfg.StrictDelta, Trampoline: cfg.Trampoline, HoldFor: cfg.HoldFor, Birth: cfg.Birth, FirstHeight: cfg.FirstHeight, MayBeCopy: cfg.MayBeCopy,
 		Disk: n.shardsDisk(), PhoneClaim: shard.PhoneDeadlines.Claim, Treasury: cfg.Treasury, RecordsForwards: cfg.Forwards != nil,

@@ -68,6 +68,15 @@ func (u *upgrader) complete(ctx context.Context, final format.Number) {
 	}
 }
 
+// finalizeStale finalizes a cluster that has turned out to be a stale backup, before the group that found so reads a block or a message.
+// The lost state may have been finalized, and left things of the newest format in its peers' channels.
+func (u *upgrader) finalizeStale(ctx context.Context) {
+	host := u.node.cfg.Host
+	if host.Version(host.Self()).Format < format.Newest && host.RaiseFormat(format.Newest) == nil {
+		go u.complete(ctx, format.Newest)
+	}
+}
+
 // rewrite takes the control group last, since its own format stands for that of all.
 func (u *upgrader) rewrite(ctx context.Context, final format.Number) error {
 	n := u.node

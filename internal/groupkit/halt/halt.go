@@ -30,22 +30,31 @@ type Gate struct {
 	*recovery.Trust
 	store group.Env
 	log   *slog.Logger
+	// halted may be nil.
+	halted func()
 }
 
-// Open comes first in the start of a group.
-func Open(env group.Env, disk recovery.Disk, log *slog.Logger) Gate {
+// Open comes first in the start of a group. halted, which may be nil, is called before a group that starts halted goes on, and once a proof has halted one.
+func Open(env group.Env, disk recovery.Disk, halted func(), log *slog.Logger) Gate {
 	var stored recovery.History
 	if data := env.Get([]byte(keyspace.RecoveryHistory)); data != nil {
 		stored = *codec.Stored[recovery.History](data)
 	}
-	g := Gate{recovery.Assess(recovery.Evidence{Disk: disk, Overrides: env.Overrides(), Rollbacks: env.Rollbacks()}, stored), env, log}
+	g := Gate{recovery.Assess(recovery.Evidence{Disk: disk, Overrides: env.Overrides(), Rollbacks: env.Rollbacks()}, stored), env, log, halted}
 	if g.RolledBack {
 		g.save()
 	}
 	if g.Halted {
 		log.Error("the data directory is a stale backup, so its channels are frozen and nothing new is begun; see `spliced recover --help`", "group", env.Self())
+		g.tell()
 	}
 	return g
+}
+
+func (g Gate) tell() {
+	if g.halted != nil {
+		g.halted()
+	}
 }
 
 func (g Gate) save() { g.store.Put([]byte(keyspace.RecoveryHistory), codec.Marshal(&g.History)) }
@@ -59,6 +68,7 @@ func (g Gate) Obey(p recovery.Proof) bool {
 	self := g.store.Self()
 	g.store.After(func() { // A leader that has been deposed unawares sees such proofs too, but commits nothing.
 		g.log.Error("a peer or the chain has proved the data directory stale, so nothing new is begun; see `spliced recover --help`", "group", self)
+		g.tell()
 	})
 	return true
 }

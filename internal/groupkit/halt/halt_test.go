@@ -27,12 +27,14 @@ func (u *uncommitted) After(effect func()) { u.effects = append(u.effects, effec
 
 func TestAProofIsLoggedOnlyOnceItIsCommitted(t *testing.T) {
 	var log strings.Builder
-	env := new(uncommitted)
-	gate := halt.Open(env, recovery.Disk{}, slog.New(slog.NewTextHandler(&log, nil)))
+	env, told := new(uncommitted), false
+	gate := halt.Open(env, recovery.Disk{}, func() { told = true }, slog.New(slog.NewTextHandler(&log, nil)))
 	require.True(t, gate.Obey(recovery.Proof{Unexplained: true}))
 	require.Empty(t, log.String())
+	require.False(t, told)
 	for _, effect := range env.effects {
 		effect()
 	}
 	require.Contains(t, log.String(), "proved the data directory stale")
+	require.True(t, told)
 }

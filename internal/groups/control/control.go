@@ -48,6 +48,8 @@ type Config struct {
 	Chain  chain.Source
 	// Coordinator turns settlements on.
 	Coordinator bool
+	// Halted, if set, is told that the group is on a stale backup.
+	Halted func()
 	// Moves joins the moves of a hub's slots to its machines.
 	Moves move.Config
 	// SettleEvery is the period of the settlement timer. Zero means only on command.
@@ -124,7 +126,7 @@ func Start(cfg Config) group.Start {
 		c.moves = move.OpenPlanner(move.Node{Config: cfg.Moves, Shards: cfg.Shards, Hub: cfg.Coordinator, Log: cfg.Log}, env, c.box)
 		c.slots = c.moves.Directory()
 		c.refusals = refusal.Open(env, cfg.Clock)
-		c.trust = halt.Open(env, cfg.Disk, cfg.Log)
+		c.trust = halt.Open(env, cfg.Disk, cfg.Halted, cfg.Log)
 		c.blocks = blockcursor.Open(env, cfg.Chain, cfg.Birth)
 		c.feed = feed.Open(c.blocks.Dated())
 		c.blocks.Glances, c.wallet.Stale = cfg.Glances, c.blocks.Stale

@@ -40,6 +40,8 @@ type Config struct {
 	Tower *Tower
 	// ReachTower, if set, lets such a phone go on with the one that it had. It is nil if the settings decline a tower.
 	ReachTower func(TowerName) tower.Caller
+	// Halted, if set, is told that the shard is on a stale backup.
+	Halted func()
 	// Moves is the same as the control group's.
 	Moves move.Config
 	// Prefer, if set, is told which peers are in the middle of a splice.
