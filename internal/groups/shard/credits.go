@@ -8,6 +8,7 @@ import (
 	"harborlane.example/spliced/internal/base/codec"
 	"harborlane.example/spliced/internal/base/ln"
 	"harborlane.example/spliced/internal/bolt/lnwire"
+	"harborlane.example/spliced/internal/contract/op"
 	"harborlane.example/spliced/internal/contract/slot"
 	"harborlane.example/spliced/internal/protocol/channel"
 )
@@ -81,12 +82,46 @@ func (s *shard) bringsWhatIsOwed(r *remote, m *lnwire.OpenChannel) bool {
 	return m.Push > 0 && (slices.ContainsFunc(namedRepayments(m), repaid) || s.lostChannelOf(r))
 }
 
+func neverFunded(c *op.Channel) bool { return !c.Opener && c.ClosingTx == (chainhash.Hash{}) }
+
+// findDebtors tells a wallet's buyer, at a start, which peers may owe it a channel.
+func (s *shard) findDebtors() {
+	if s.Coordinator {
+		return
+	}
+	peers, anyClosed := map[ln.ShortID]ln.NodeID{}, false
+	for c := range channel.Closed(s.env, 0) {
+		peers[c.Alias], anyClosed = c.Peer, true
+		if neverFunded(c) && s.buyer.HasOrderedFrom(c.Peer) {
+			s.buyer.ExpectLostBalance(c.Peer)
+		}
+	}
+	for e := range s.table.All() {
+		s.noteLostFunding(e)
+		peers[e.Alias], anyClosed = e.Peer, anyClosed || e.Status() != op.ChannelOpen
+	}
+	if !anyClosed { // Only a close reverses an invoice.
+		return
+	}
+	for _, r := range s.htlcSwitch.Invoices.Reversed() {
+		if peer, ok := peers[r.Channel]; ok {
+			s.buyer.ExpectRepayment(peer, r.Hash)
+		}
+	}
+}
+
+func (s *shard) noteLostFunding(e *entry) {
+	if e.Opening.MayBeLost() {
+		s.buyer.ExpectLostBalance(e.Peer)
+	}
+}
+
 func (s *shard) lostChannelOf(r *remote) bool {
 	if !s.buyer.HasOrderedFrom(r.id) {
 		return false
 	}
 	for c := range channel.Closed(s.env, 0) {
-		if c.Peer == r.id && !c.Opener && c.ClosingTx == (chainhash.Hash{}) {
+		if c.Peer == r.id && neverFunded(c) {
 			return true
 		}
 	}

@@ -14,6 +14,7 @@ import (
 	"harborlane.example/spliced/internal/groups/shard/liquidity"
 	"harborlane.example/spliced/internal/groups/shard/service"
 	"harborlane.example/spliced/internal/money/recovery"
+	"harborlane.example/spliced/internal/protocol/channel"
 	"harborlane.example/spliced/internal/protocol/channel/events"
 	"harborlane.example/spliced/internal/protocol/channel/splicing"
 	"harborlane.example/spliced/internal/protocol/letters"
@@ -41,7 +42,7 @@ func (s *repayments) start(r *service.Registry) {
 	r.OnStep(service.Review, func() time.Time { return s.repayAt })
 }
 
-// repayAfter paces the tries.
+// repayAfter paces the tries on one connection. A phone may run for less, so a new one ends the wait after a failure.
 const repayAfter = time.Minute
 
 type debt struct {
@@ -67,6 +68,8 @@ type debt struct {
 	// lean says that the wallet could not fund a channel with spare room.
 	lean    bool
 	retryAt time.Time
+	// triedOn is the connection of the last try.
+	triedOn *channel.Conn
 	wakes   splicing.Reminder
 	// kept is what this leader has last told the wallet to keep for it, or nil.
 	kept *keeping
@@ -157,8 +160,8 @@ func (s *repayments) partsOwed(lost ln.ShortID) []lnwire.Repayment {
 }
 
 // discharge ends the debt that a channel has paid, if any.
-func (s *repayments) discharge(channel ln.ShortID) {
-	if i := slices.IndexFunc(s.debts, func(d *debt) bool { return d.Channel == channel }); i >= 0 {
+func (s *repayments) discharge(alias ln.ShortID) {
+	if i := slices.IndexFunc(s.debts, func(d *debt) bool { return d.Channel == alias }); i >= 0 {
 		s.drop(s.debts[i])
 	}
 }
@@ -238,7 +241,7 @@ func (s *repayments) tickDebts() (due time.Time) {
 				s.report(&op.Wake{Reason: op.WakeSplice, Peer: d.Peer, Channel: d.Lost})
 			}
 			s.repayAt = group.Sooner(s.repayAt, d.wakes.At)
-		case now.Before(d.retryAt):
+		case now.Before(d.retryAt) && (d.triedOn == r.conn || d.Channel != 0):
 			s.repayAt = group.Sooner(s.repayAt, d.retryAt)
 		default:
 			ch := op.NewChannel{Peer: d.Peer, Capacity: s.capacityFor(d), Push: d.Amount, Repays: d.Lost}
@@ -247,7 +250,7 @@ func (s *repayments) tickDebts() (due time.Time) {
 				m.Debt = d.name()
 			}
 			s.tell(m)
-			d.Asked, d.Channel = true, 0
+			d.Asked, d.Channel, d.triedOn = true, 0, r.conn
 			s.saveDebt(d)
 		}
 	}

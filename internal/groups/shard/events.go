@@ -54,6 +54,7 @@ func (s *shard) act(e *entry, event events.Event) {
 		s.cleared(e, htlc.Outgoing(*ev))
 	case *events.Reversed:
 		s.htlcSwitch.Invoices.Reverse((*htlc.Reversal)(ev))
+		s.buyer.ExpectRepayment(e.Peer, ev.Hash)
 	case *events.Returned:
 		s.htlcSwitch.Payments.Returned(ev.Origin, ev.Hash, ev.Amount)
 	case *events.Refunded:

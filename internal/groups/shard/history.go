@@ -15,6 +15,7 @@ func (s *shard) viewChanged(e *entry) {
 			s.complain(e.remote, "a channel is closing on chain", "channel", e.Alias.String(), "reason", view.CloseReason)
 		}
 	}
+	s.noteLostFunding(e)
 	if e.Gone() {
 		s.feed.File(e.Books())
 		s.repayments.channelEnded(e)

@@ -119,6 +119,7 @@ func (s *shard) startServices(old bool) {
 	s.buyer = liquidity.StartBuyer(r, liquidity.BuyerConfig{
 		Env: s.env, Shared: &s.shared, Peers: &s.market, Invoices: s.htlcSwitch.Invoices, Network: invoice.Network(s.Params), FinalDelta: PhoneDeadlines.Claim,
 	})
+	s.findDebtors()
 	s.swapIns.start(r)
 	s.survey.start(r)
 	s.inputs.start(r)

@@ -284,3 +284,6 @@ func (n *Node) Channels() (channels []op.Channel) {
 	}
 	return channels
 }
+
+// Duty is why the node's first shard should not stop now, or "".
+func (n *Node) Duty() string { return n.Groups[group.Shard(0)].Ask(&op.GetDuty{}).(*op.Duty).Open }

@@ -48,6 +48,9 @@ func StartBuyer(r *service.Registry, cfg BuyerConfig) *Buyer {
 		r.OnStep(service.Prepare, s.tickInquiries)
 		s.acceptor = &acceptor{Buyer: s, invoices: cfg.Invoices, network: cfg.Network, finalDelta: cfg.FinalDelta}
 		s.acceptor.start(r)
+		for _, a := range s.acceptor.accepted {
+			s.acceptor.loadSeller(a.Peer)
+		}
 	}
 	return s
 }

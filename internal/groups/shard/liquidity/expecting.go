@@ -14,7 +14,7 @@ import (
 // sellersTurn is the time for a seller to begin on a payment that it holds, or to offer it over the channel that it has opened.
 const sellersTurn = 2 * time.Second
 
-// seller is a peer from which we have ordered.
+// seller is a peer from which we have ordered, or that owes us.
 type seller struct {
 	id ln.NodeID
 	// conn and awake are the connection, and the end of our last suspension, since which it has been heard.
@@ -26,6 +26,9 @@ type seller struct {
 	announced []ln.Hash
 	// orderedOn is the connection on which it has been sent our standing order.
 	orderedOn *channel.Conn
+	// reversed and lostFunding are why it may owe us a channel, besides an acceptance.
+	reversed    []ln.Hash
+	lostFunding bool
 }
 
 // expect gives it a turn until then, at least.
@@ -54,7 +57,7 @@ func (s *acceptor) seller(id ln.NodeID) *seller {
 // followSellers gives a seller a turn after each start, suspension or new connection, and while it opens a channel.
 func (s *acceptor) followSellers() (due time.Time) {
 	now, awake := s.shared.Now, s.peers.Awake()
-	s.sellers = slices.DeleteFunc(s.sellers, func(p *seller) bool { return !s.invoices.Receiving().Names(p.id) && !s.Trusts(p.id) })
+	s.sellers = slices.DeleteFunc(s.sellers, func(p *seller) bool { return !s.invoices.Receiving().Names(p.id) && !s.Trusts(p.id) && !s.owes(p) })
 	for _, p := range s.sellers {
 		if !p.awake.Equal(awake) {
 			p.conn, p.awake, p.turnEnds = nil, awake, now.Add(answerTimeout)
@@ -63,7 +66,7 @@ func (s *acceptor) followSellers() (due time.Time) {
 		case conn == nil:
 		case conn != p.conn && s.peers.Probe(p.id) == Running:
 			p.conn, p.turnEnds = conn, now.Add(sellersTurn)
-		case conn == p.conn && slices.ContainsFunc(s.peers.ChannelsOf(p.id), openingOnTrust):
+		case conn == p.conn && s.isOpening(p):
 			p.expect(now.Add(sellersTurn))
 		}
 		p.announced = slices.DeleteFunc(p.announced, func(hash ln.Hash) bool { return !s.invoices.Awaits(hash) })
@@ -71,11 +74,16 @@ func (s *acceptor) followSellers() (due time.Time) {
 	return due
 }
 
+func (s *acceptor) isOpening(p *seller) bool {
+	channels := s.peers.ChannelsOf(p.id)
+	return slices.ContainsFunc(channels, openingOnTrust) || slices.ContainsFunc(channels, unsigned) && s.owes(p)
+}
+
 func openingOnTrust(e *channel.Channel) bool {
 	return e.Opening.Unconfirmed() && e.Status() == op.ChannelOpening
 }
 
-// Duty says why a payment that names one of our orders might fail if the node stopped now, or is empty.
+// Duty says why a payment that names one of our orders might fail if the node stopped now, or a debt stay unpaid, or is empty.
 func (s *Buyer) Duty() string {
 	if s.acceptor == nil {
 		return ""
@@ -96,6 +104,9 @@ func (s *Buyer) Duty() string {
 		}
 		if s.shared.Now.Before(p.turnEnds) && (s.acceptor.invoices.Receiving().Names(p.id) || s.acceptor.invoices.HasOpenOrder(p.id)) {
 			return "the hub has yet to say whether it holds a payment"
+		}
+		if s.shared.Now.Before(p.turnEnds) && s.acceptor.owes(p) {
+			return "the hub has yet to have its turn to pay what it owes"
 		}
 	}
 	return ""
