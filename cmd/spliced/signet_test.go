@@ -129,7 +129,8 @@ func TestInitForMainnet(t *testing.T) {
 		require.Contains(t, try(flags...).Stderr, want)
 		require.NoDirExists(t, node.Dir)
 	}
-	require.Zero(t, try("--lone-hub", "--announce", "hub.example.com:9735", "--plain-seed", "--chain-cookie-file", filepath.Join(w.Root, "cookie")).Status)
+	require.Contains(t, try("--lone-hub", "--announce", "hub.example.com:9735").Stderr, "--no-vault")
+	require.Zero(t, try("--lone-hub", "--no-vault", "--announce", "hub.example.com:9735", "--plain-seed", "--chain-cookie-file", filepath.Join(w.Root, "cookie")).Status)
 	require.Contains(t, node.Read("spliced.toml"), `url = "http://127.0.0.1:8332"`)
 	require.Len(t, strings.Fields(node.Read("seed")), 24)
 

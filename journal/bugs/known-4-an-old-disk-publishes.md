@@ -35,3 +35,9 @@ Keeping a commitment unrevoked until its claims have expired would make publishi
 
 **A fourth reading,** by another model, looked for a witness outside the disk that needs no new interface. The note in memory that a cluster's machines keep ends with a reboot, and a phone has no place for it. Where it lasted, it would say only that the disk
 is old, which is the sign that a copy already gives, and not whether this channel has changed. Commitment numbers in the backups would come from the very peer that is absent or lying.
+
+## The witness is now a choice
+
+The vault became that witness, for a wallet's state and for a hub's marks, but a hub had none unless its operator found the page. `init` on mainnet now needs `--vault` or `--no-vault` for a hub too.
+An older node that has not chosen logs a warning at each start and sets `spliced_services_unchosen`, which has an alert. Refusing to start was rejected, since a node that is down watches no channel.
+`TestInitForMainnet` shows the refusal. The same covers host-snapshot, unlisted-19, heirs-2 and unlisted-24's revived token. With no vault, or a snapshot from a cluster's last second, all of them stand.

@@ -57,6 +57,11 @@ func TestAMainnetHubGetsFourReplicasAndADNSNameUnlessAskedOtherwise(t *testing.T
 		{plan: plan{machines: 4, announce: []string{noAddress}}, replicas: 4},
 	} {
 		c.hub, c.network, c.chain.Fees = true, "mainnet", "estimatesmartfee"
+		if c.refusal == "" {
+			_, err := c.configs()
+			require.ErrorContains(t, err, "--no-vault")
+		}
+		c.vault.declined = true
 		configs, err := c.configs()
 		if c.refusal != "" {
 			require.ErrorContains(t, err, c.refusal)

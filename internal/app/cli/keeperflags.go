@@ -15,7 +15,7 @@ type keeperFlags struct {
 func (k *keeperFlags) add(c *cobra.Command, service, purpose string) {
 	c.Flags().StringVar(&k.Address, service, "", "the `KEY@HOST:PORT` of a "+service+", which "+purpose)
 	c.Flags().StringVar(&k.Token, service+"-token", "", "the `token` by which that "+service+" enrols a new node")
-	c.Flags().BoolVar(&k.declined, "no-"+service, false, "do without a "+service+"; on mainnet a wallet needs this or --"+service)
+	c.Flags().BoolVar(&k.declined, "no-"+service, false, "do without a "+service+"; on mainnet a node that can have one needs this or --"+service)
 	c.MarkFlagsMutuallyExclusive(service, "no-"+service)
 }
 

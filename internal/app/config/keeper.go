@@ -35,16 +35,33 @@ func (k Keeper) check(section string) error {
 	return nil
 }
 
-// checkChosen is for a new directory only, since those of earlier releases have no such setting.
-func (k Keeper) checkChosen(c *Config, section, purpose string) error {
-	return expect(k.Address != "" || c.Role != Phone || c.Consensus() != consensus.Mainnet, section+".address",
-		"is required for a new wallet on mainnet, because a %s %s; to do without one, set it to %q (--no-%s)", section, purpose, Declined, section)
+// Choice is a service that a node on mainnet should name or decline.
+type Choice struct{ Section, Purpose string }
+
+// Unchosen lists those of which the settings say nothing, as in a directory of an earlier release.
+func (c *Config) Unchosen() (open []Choice) {
+	if c.Consensus() != consensus.Mainnet {
+		return nil
+	}
+	if c.Vault.Address == "" && c.Role == Phone {
+		open = append(open, Choice{"vault", "keeps its channels if the device is lost"})
+	} else if c.Vault.Address == "" {
+		open = append(open, Choice{"vault", "shows when its hosts have been restored from snapshots"})
+	}
+	if c.Tower.Address == "" && c.Role == Phone {
+		open = append(open, Choice{"tower", "punishes a cheat while the wallet is off"})
+	}
+	return open
 }
 
 // CheckNew is Check for a node that is about to be made.
 func (c *Config) CheckNew() error {
-	return cmp.Or(c.Check(), c.Vault.checkChosen(c, "vault", "keeps its channels if the device is lost"),
-		c.Tower.checkChosen(c, "tower", "punishes a cheat while the wallet is off"))
+	err := c.Check()
+	for _, s := range c.Unchosen() {
+		err = cmp.Or(err, expect(false, s.Section+".address",
+			"is required for a new node on mainnet, because a %s %s; to do without one, set it to %q (--no-%s)", s.Section, s.Purpose, Declined, s.Section))
+	}
+	return err
 }
 
 // ShipsToVault reports whether the node keeps its whole state in a vault. Any other that names one keeps only its freshness marks there.

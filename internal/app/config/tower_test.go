@@ -41,6 +41,9 @@ func TestAHubHasNoTowerAndAWalletOnMainnetMustChoose(t *testing.T) {
 	wallet.Vault.Address = Declined
 	require.ErrorContains(t, wallet.CheckNew(), "--no-tower")
 	require.NoError(t, wallet.Check(), "one of an earlier release goes on")
+	require.Len(t, wallet.Unchosen(), 1)
+	require.Len(t, DefaultOn("mainnet", Hub).Unchosen(), 1)
+	require.Empty(t, DefaultOn("signet", Hub).Unchosen())
 	wallet.Tower.Address = Declined
 	require.NoError(t, wallet.CheckNew())
 }

@@ -60,6 +60,7 @@ type Daemon struct {
 // Start starts the machine. The observer, which may be nil, sees its events too.
 func (s Setup) Start(ctx context.Context, log *slog.Logger, observer op.Observer) (_ *Daemon, err error) {
 	d := &Daemon{setup: s, metrics: monitor.NewMetrics(), log: log}
+	d.metrics.NoteUnchosen(len(s.Config.Unchosen()))
 	s.Locked = func() (err error) {
 		d.listener, err = api.Listen(s.Config.API.Listen, s.certificate.TLS())
 		if err != nil {

@@ -103,6 +103,9 @@ func (s Setup) Start(ctx context.Context, log *slog.Logger, observer op.Observer
 	if s.Dir.Contains(settings.StateDir) {
 		log.Warn("state_dir is inside the node's directory, so the freshness mark cannot show a restore of all of it", "state_dir", settings.StateDir)
 	}
+	for _, open := range s.Config.Unchosen() {
+		log.Warn("the settings neither name nor decline a service that protects this node", "setting", open.Section+".address", "purpose", open.Purpose)
+	}
 	if old := s.Config.FormerDelta(); old != 0 && s.Config.Role == config.Hub {
 		log.Warn("forwarding.expiry_delta_blocks has its former default, so the present one is used; to keep the number, remove the comment above it",
 			"in_file", old, "used", s.Config.Forwarding.ExpiryDeltaBlocks)

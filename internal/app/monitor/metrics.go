@@ -26,6 +26,7 @@ type Metrics struct {
 	splices, settlements, payments *prometheus.CounterVec
 	wakes                          prometheus.Counter
 	pauses                         prometheus.Histogram
+	unchosen                       prometheus.Gauge
 }
 
 // NewMetrics comes before the node starts, so that Observe misses nothing.
@@ -42,11 +43,17 @@ func NewMetrics() *Metrics {
 		settlements: byStatus("spliced_settlements_total", "Settlements that ended."),
 		payments:    byStatus("spliced_payments_total", "Times that one of this node's own payments reached a status."),
 		wakes:       prometheus.NewCounter(prometheus.CounterOpts{Name: "spliced_wakes_total", Help: "Wake events, for any reason."}),
+		unchosen: prometheus.NewGauge(prometheus.GaugeOpts{
+			Name: "spliced_services_unchosen", Help: "How many of a vault and a tower a node on mainnet has neither named nor declined.",
+		}),
 		pauses: prometheus.NewHistogram(prometheus.HistogramOpts{
 			Name: "spliced_pause_seconds", Help: "How long splices paused channels.", Buckets: buckets,
 		}),
 	}
 }
+
+// NoteUnchosen says how many services the settings neither name nor decline.
+func (m *Metrics) NoteUnchosen(services int) { m.unchosen.Set(float64(services)) }
 
 // Observe is an op.Observer.
 func (m *Metrics) Observe(event any) {
@@ -70,7 +77,7 @@ func (m *Metrics) Observe(event any) {
 // Handler serves the metrics.
 func (m *Metrics) Handler(n *node.Node, certificateExpiry func() time.Time) http.Handler {
 	registry := prometheus.NewRegistry()
-	registry.MustRegister(m.splices, m.settlements, m.payments, m.wakes, m.pauses, scraper{n}, &censor{node: n}, upkeep{n, certificateExpiry},
+	registry.MustRegister(m.splices, m.settlements, m.payments, m.wakes, m.pauses, m.unchosen, scraper{n}, &censor{node: n}, upkeep{n, certificateExpiry},
 		collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	return promhttp.HandlerFor(registry, promhttp.HandlerOpts{MaxRequestsInFlight: 4})
 }
