@@ -33,7 +33,7 @@ type own struct {
 	// Shares says who is charged for its unasked bumps.
 	Shares []Share `cbor:"20,keyasint,omitzero"`
 	// Headroom is what its fee limit still leaves for unasked bumps, or nil if its request named none.
-	Headroom *ln.Sat `cbor:"21,keyasint,omitempty"`
+	Headroom *ln.Sat `cbor:"21,keyasint,omitzero"`
 }
 
 func (w *Wallet) bumpAt(patient bool) int32 {

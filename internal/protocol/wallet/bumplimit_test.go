@@ -81,3 +81,13 @@ func TestAFeeLimitHoldsUpNeitherAnAskedBumpNorAnotherWithdrawal(t *testing.T) {
 		require.True(t, r.mined(sent.TxID), name)
 	}
 }
+
+func TestALimitThatIsUsedUpOutlastsARestart(t *testing.T) {
+	fee := funded(t, savings).withdrawWithin("quote", 0).Fee
+	r := funded(t, savings)
+	r.withdrawWithin("k", fee)
+	r.group.Crash()
+	r.chain.SetFeeRate(2 * market)
+	r.mine(10)
+	require.Equal(t, fee, r.feesAfter(1))
+}
