@@ -65,6 +65,30 @@ func TestNoChannelIsFundedForAPaymentThatThePayeeWouldRefuse(t *testing.T) {
 	}
 }
 
+func TestNoChannelIsFundedForAPaymentThatThePayeeCannotRead(t *testing.T) {
+	for name, spoil := range map[string]func(*op.Pay, *lnwire.ArrivalPart){
+		"a keysend": func(pay *op.Pay, _ *lnwire.ArrivalPart) {
+			pay.Keysend = &ln.Preimage{8}
+			pay.Hash, pay.Secret = pay.Keysend.Hash(), [32]byte{}
+		},
+		"a damaged onion": func(_ *op.Pay, p *lnwire.ArrivalPart) { p.Onion = append([]byte{p.Onion[0] + 1}, p.Onion[1:]...) },
+		"a short onion":   func(_ *op.Pay, p *lnwire.ArrivalPart) { p.Onion = p.Onion[:10] },
+		"a false expiry":  func(_ *op.Pay, p *lnwire.ArrivalPart) { p.Expiry = 1 },
+	} {
+		t.Run(name, func(t *testing.T) {
+			m := newMarket(t)
+			pay, other := m.invoice(firstAmount), m.invoice(firstAmount)
+			spoil(pay, &lnwire.ArrivalPart{Onion: make([]byte, 10)})
+			rig.Edit(m.wire.From(m.hub), func(offer *lnwire.ArrivalOffer) { spoil(new(op.Pay), &offer.Parts[0]) })
+			require.Equal(t, op.PaymentFailed, m.pay(m.payer.Node, pay, 3*time.Second).Status)
+			require.Empty(t, m.sold())
+			m.wire.From(m.hub).Release()
+			m.succeeds(other)
+			m.paidOnce()
+		})
+	}
+}
+
 func TestAnInvoiceLastsWhileItsChannelIsOpened(t *testing.T) {
 	for _, comes := range []bool{true, false} {
 		m := newMarket(t)

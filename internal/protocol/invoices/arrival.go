@@ -50,7 +50,8 @@ func (reg *Registry) checkArrival(from ln.NodeID, m *lnwire.ArrivalOffer) (answe
 	}
 	s, rivals := reg.peelArrival(m.Hash, m.Parts)
 	inv := reg.invoice(m.Hash)
-	if s == nil || m.Push == 0 {
+	if s == nil {
+		answer.Failures = reg.rejectUnread(m.Hash, m.Parts)
 		return answer, nil, terms
 	}
 	stated, _ := s.sum()
@@ -59,7 +60,7 @@ func (reg *Registry) checkArrival(from ln.NodeID, m *lnwire.ArrivalOffer) (answe
 		return p.Total != s.Parts[0].Total || !inv.accepts(p, reg.shard.BlocksLeft(p.Expiry))
 	}
 	switch {
-	case inv == nil || !reg.trusts(inv, from, terms.Total) || terms.Fee > reg.mayKeep(inv, terms.Total) || slices.ContainsFunc(s.Parts, unfit):
+	case inv == nil || m.Push == 0 || !reg.trusts(inv, from, terms.Total) || terms.Fee > reg.mayKeep(inv, terms.Total) || slices.ContainsFunc(s.Parts, unfit):
 		for _, p := range s.Parts {
 			answer.Failures = append(answer.Failures, onion.Fail(p.From.Secret, p.rejection()))
 		}
@@ -77,6 +78,10 @@ func (reg *Registry) checkArrival(from ln.NodeID, m *lnwire.ArrivalOffer) (answe
 		// A push is only the hub's word until it locks. An honest hub opens a channel instead.
 	case s.complete():
 		paid = inv
+	default: // A hub takes an answer with no failure for a yes, and would fund a channel.
+		for _, p := range s.Parts {
+			answer.Failures = append(answer.Failures, onion.Fail(p.From.Secret, p.timeout()))
+		}
 	}
 	return answer, paid, terms
 }
@@ -89,19 +94,42 @@ func (reg *Registry) cannotJudge(hash ln.Hash) bool {
 	return reg.shard.Unable() != nil || inv != nil && inv.promised()
 }
 
-// peelArrival returns nil unless each part is a well-formed payment to us. rivals has the places of those that are not the first payer's.
-// It makes the row of an offer's invoice.
-func (reg *Registry) peelArrival(hash ln.Hash, parts []lnwire.ArrivalPart) (_ *set, rivals []int) {
-	if len(parts) == 0 || len(parts) > maxParts {
-		return nil, nil
+// rejectUnread fails every part of a payment that peelArrival cannot take. If an onion gives no key, its payer cannot read the reason.
+func (reg *Registry) rejectUnread(hash ln.Hash, parts []lnwire.ArrivalPart) (failures [][]byte) {
+	if len(parts) > maxParts { // No hub holds so many, and the answer would not fit in a message.
+		return nil
 	}
+	for i := range parts {
+		var secret onion.Secret
+		if htlcs := asIncoming(hash, parts[i:i+1]); htlcs != nil {
+			peeled := reg.shard.Peel(htlcs)
+			secret = peeled[0].Layer.Secret
+			clear(peeled)
+		}
+		failures = append(failures, onion.Fail(secret, (&part{Height: uint32(reg.shard.Height())}).rejection()))
+	}
+	return failures
+}
+
+// asIncoming returns nil if an onion has the wrong size.
+func asIncoming(hash ln.Hash, parts []lnwire.ArrivalPart) []htlc.Incoming {
 	htlcs := make([]htlc.Incoming, len(parts))
 	for i, p := range parts {
 		packet, pathKey := onion.SplitPathKey(p.Onion)
 		if len(packet) != lnwire.OnionSize && len(packet) != lnwire.ShortOnionSize {
-			return nil, nil
+			return nil
 		}
 		htlcs[i] = htlc.Incoming{Hash: hash, Expiry: p.Expiry, Onion: packet, PathKey: pathKey}
+	}
+	return htlcs
+}
+
+// peelArrival returns nil unless each part is a well-formed payment to us. rivals has the places of those that are not the first payer's.
+// It makes the row of an offer's invoice.
+func (reg *Registry) peelArrival(hash ln.Hash, parts []lnwire.ArrivalPart) (_ *set, rivals []int) {
+	htlcs := asIncoming(hash, parts)
+	if len(htlcs) == 0 || len(htlcs) > maxParts {
+		return nil, nil
 	}
 	s, tag := new(set), onion.SetTag(0)
 	peeled := reg.shard.Peel(htlcs)
