@@ -55,7 +55,7 @@ It has two costs. Each queued push takes three more blocks, where a second chann
 
 A debt note proves a debt only if the channel closes on the note's funding. My first notes for queued pushes named the present funding, and were renewed at each lock. A test that lost the hub's disk meanwhile left them unpaid:
 the earlier splice confirms all the same, and the channel closes on that. So the note names the pending splice's funding, and is renewed whenever that changes. If that splice never confirms, a restored hub only logs the debt.
-Covering both would take a note for each candidate.
+Covering both takes [a note for each candidate](bugs/queue-1-a-restored-hub-leaves-a-queued-push-unpaid.md).
 
 **queue-2, fixed.** The balance knew a push only from a splice's candidate, so its total lacked a queued one for three blocks for each splice ahead. The phone already keeps each collected payment's note in memory, and the total now adds those that no channel shows.
 A first version left a payment out as soon as a repaying channel was proposed, though that channel counts only once it is mined. The debt of a closed channel is left out on purpose: only the hub's goodwill then pays it, and the total would otherwise be too high for good.

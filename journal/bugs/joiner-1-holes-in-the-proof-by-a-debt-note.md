@@ -11,11 +11,15 @@
 
 **Cost.** An unpaid note goes twice on each connection. A dishonest phone that holds its note back until the payer is refunded still costs the hub that payment, as an absent payee does (leads-7).
 
+**Still open.** That payment is in the export as the push of an opening, and has no `loss` row (`TestOpenBugANoteThatComesAfterTheRefundIsPaidWithNoLossRow`). No fix was built.
+The hub keeps no record of the HTLCs that it has refunded, and a refund is no loss if the lost state had settled that HTLC or a retry, which only the payer's shard learns, at its close.
+A row for every note whose payer is never found would be wrong in the commonest case, where the lost state collected and nothing is left to find.
+
 ## joiner-2: a note for an archived channel
 
 The hub read a note only for a channel that it still had. If the phone force-closed and then slept until the restored hub had archived that channel, the invoice stayed `arriving`.
 
 **Fix** (`shard/latenotes.go`). When a channel ends, a hub keeps its id, its last push and the funding that its close spent, in one row for each peer. One function checks a note against that or against a live channel.
-Keeping the channel itself for longer would only have moved the limit. The row holds a peer's 32 newest channels, and none that was archived before format 9.
+Keeping the channel itself for longer would only have moved the limit. The row holds 32 of a peer's channels, and none that was archived before format 9. It first held the newest, so 32 later closes pushed out the one that mattered. Those that closed stale now go last (`TestANoteOutlastsManyLaterClosesOfItsPeer`).
 
 **Test.** `TestANoteIsPaidOnceAfterItsChannelIsArchived`, which also shows the note again after a failover and after a second restore.

@@ -2,8 +2,6 @@ package books_test
 
 import (
 	"fmt"
-	"slices"
-	"strings"
 	"testing"
 	"time"
 
@@ -289,14 +287,6 @@ func TestARestoredHubDeliversEachQueuedPushOnce(t *testing.T) {
 					a.Advance(time.Second)
 				}
 				a.restoreHub(backup)
-				if knowsThem && firstLocks { // The backup cannot tell which push the lost splice had, so the operator decides.
-					last := pays[2].Hash.String()
-					splices := rig.Ask[op.Splices](a.hub, &op.ListSplices{Channel: a.phone.Far.Alias}).Splices
-					i := slices.IndexFunc(splices, func(s op.Splice) bool { return strings.Contains(s.Key, last) })
-					require.Equal(t, op.SpliceUnknown, splices[i].Status)
-					require.Contains(t, splices[i].Reason, "owed 258000 sat")
-					pays = pays[:2]
-				}
 				for _, a.pay = range pays {
 					require.Equal(t, op.InvoicePaid, a.status())
 				}

@@ -41,6 +41,8 @@ const (
 const (
 	// RefutedFundings stores that the chain has ruled out the funding of a channel that was taken on trust.
 	RefutedFundings Feature = 10
+	// DebtNotesByFunding keeps a note for each funding that a channel could close on, and lets one decide a push that a restore has left unknown.
+	DebtNotesByFunding Feature = 10
 )
 
 // Keys and restores.

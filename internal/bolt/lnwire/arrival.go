@@ -60,6 +60,8 @@ type ArrivalAnswer struct {
 	Preimage *ln.Preimage
 	// Note is set if the result has come, and the push has not.
 	Note *DebtNote
+	// Others are as in the result.
+	Others []DebtNote
 	// Sources are those of the offer.
 	Sources []ln.SourceTag
 	Extension
@@ -71,7 +73,7 @@ func (m *ArrivalAnswer) layout(c *Coder) {
 	if Optional(c, extensionRecord, &m.Preimage) {
 		c.Fixed(m.Preimage[:])
 	}
-	codeNote(c, &m.Note)
+	codeNotes(c, &m.Note, &m.Others)
 	codeSources(c, sourceRecord, &m.Sources)
 }
 
@@ -81,13 +83,15 @@ type ArrivalResult struct {
 	// Collected says that the sender has settled with the payer, and owes the push. Otherwise it never will on that offer.
 	Collected bool
 	Note      *DebtNote
+	// Others are notes of the same debt, on the other fundings that the channel could close on.
+	Others []DebtNote
 	Extension
 }
 
 func (m *ArrivalResult) layout(c *Coder) {
 	m.code(c)
 	c.Bool(&m.Collected)
-	codeNote(c, &m.Note)
+	codeNotes(c, &m.Note, &m.Others)
 }
 
 // DebtNote is a hub's record that it owes a push. The payee keeps it for the hub, which may lose its own.
@@ -102,18 +106,28 @@ type DebtNote struct {
 	Seal [32]byte `cbor:"5,keyasint"`
 }
 
-const debtNoteRecord = 41007
+const (
+	debtNoteRecord   = 41007
+	otherNotesRecord = 41009
+	debtNoteSize     = 32 + 4 + 4 + 8 + 8 + 32
+)
 
-func codeNote(c *Coder, note **DebtNote) {
+func codeNotes(c *Coder, note **DebtNote, others *[]DebtNote) {
 	if Optional(c, debtNoteRecord, note) {
-		n := *note
-		c.Fixed(n.Funding.Hash[:])
-		c.U32(&n.Funding.Index)
-		c.U32(&n.Height)
-		c.U64(&n.Request)
-		c.Sat("amount", &n.Amount)
-		c.Fixed(n.Seal[:])
+		codeNote(c, *note)
 	}
+	if c.Record(otherNotesRecord, len(*others) > 0) {
+		List(c, others, debtNoteSize, codeNote)
+	}
+}
+
+func codeNote(c *Coder, n *DebtNote) {
+	c.Fixed(n.Funding.Hash[:])
+	c.U32(&n.Funding.Index)
+	c.U32(&n.Height)
+	c.U64(&n.Request)
+	c.Sat("amount", &n.Amount)
+	c.Fixed(n.Seal[:])
 }
 
 // IsReceipt reports whether it has no seal, and so only says that the push was delivered. It takes a nil note.

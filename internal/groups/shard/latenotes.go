@@ -1,6 +1,8 @@
 package shard
 
 import (
+	"slices"
+
 	"harborlane.example/spliced/internal/base/codec"
 	"harborlane.example/spliced/internal/base/ln"
 	"harborlane.example/spliced/internal/bolt/lnwire"
@@ -12,7 +14,7 @@ import (
 // A phone may show its debt note long after a restored hub has archived the note's channel.
 // So a hub keeps enough of each closed channel to check a note.
 
-// maxArchivedPushes bounds the channels in one peer's row. The oldest go first.
+// maxArchivedPushes bounds the channels in one peer's row. The oldest go first, and those that closed stale go last.
 const maxArchivedPushes = 32
 
 type archivedPushes struct {
@@ -36,7 +38,11 @@ func (s *repayments) archivePushes(e *entry) {
 	}
 	if archive := channel.ArchivePushes(e.Channel); archive != nil {
 		key, row := s.archivedPushesOf(e.Peer)
-		row.Channels = append(row.Channels[max(0, len(row.Channels)+1-maxArchivedPushes):], archive)
+		if len(row.Channels) >= maxArchivedPushes {
+			oldest := max(0, slices.IndexFunc(row.Channels, func(a *splicing.PushArchive) bool { return !a.Stale }))
+			row.Channels = slices.Delete(row.Channels, oldest, oldest+1)
+		}
+		row.Channels = append(row.Channels, archive)
 		s.env.Put(key, codec.Marshal(row))
 	}
 }

@@ -96,17 +96,17 @@ func (m *market) Reserve(id ln.NodeID, amount ln.Msat) (free func()) {
 }
 
 // TakeDebtNote implements liquidity.Shard.
-func (m *market) TakeDebtNote(alias ln.ShortID, shown *lnwire.ArrivalAnswer) {
+func (m *market) TakeDebtNote(alias ln.ShortID, hash ln.Hash, note *lnwire.DebtNote) {
 	e := m.table.Use(alias)
 	if e.Guard.Freshness() != recovery.Stale {
 		m.recovery.ProveByNote(&e.recovery)
 	}
-	channel.TakeDebtNote(e.Channel, e.remote.conn, shown.Hash, shown.Note)
+	channel.TakeDebtNote(e.Channel, e.remote.conn, hash, note)
 }
 
 // TakeLateNote implements liquidity.Shard.
-func (m *market) TakeLateNote(peer ln.NodeID, shown *lnwire.ArrivalAnswer) bool {
-	return m.repayments.takeLateNote(peer, shown.Hash, shown.Note)
+func (m *market) TakeLateNote(peer ln.NodeID, hash ln.Hash, note *lnwire.DebtNote) bool {
+	return m.repayments.takeLateNote(peer, hash, note)
 }
 
 // CollectPush implements liquidity.Shard.

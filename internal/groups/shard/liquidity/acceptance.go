@@ -7,6 +7,7 @@ import (
 	"github.com/btcsuite/btcd/wire/v2"
 
 	"harborlane.example/spliced/internal/base/codec"
+	"harborlane.example/spliced/internal/base/format"
 	"harborlane.example/spliced/internal/base/ln"
 	"harborlane.example/spliced/internal/bolt/lnwire"
 	"harborlane.example/spliced/internal/contract/group"
@@ -48,6 +49,8 @@ type acceptance struct {
 	Note *lnwire.DebtNote `cbor:"6,keyasint,omitzero"`
 	// Sources are the offer's.
 	Sources []ln.SourceTag `cbor:"7,keyasint,omitzero"`
+	// Others are the notes on the channel's other fundings.
+	Others []lnwire.DebtNote `cbor:"8,keyasint,omitempty"`
 
 	sentOn *channel.Conn
 	sentAt int32
@@ -191,7 +194,7 @@ func (s *acceptor) promised() (sum ln.Sat) {
 func (s *acceptor) sendAcceptances() (due time.Time) {
 	for _, a := range slices.Clone(s.accepted) {
 		if s.delivered(a) {
-			a.Note, a.sentOn = &lnwire.DebtNote{Height: uint32(s.shared.Height), Amount: a.Note.Amount}, nil
+			a.Note, a.Others, a.sentOn = &lnwire.DebtNote{Height: uint32(s.shared.Height), Amount: a.Note.Amount}, nil, nil
 			s.env.Put(a.key(), codec.Marshal(a))
 		}
 		// A hub whose backup lacks the channel can use the note only once it has found the close.
@@ -199,7 +202,7 @@ func (s *acceptor) sendAcceptances() (due time.Time) {
 			a.sentOn = nil
 		}
 		// Its push waits for another splice, so it needs a note on that one's funding. The hub may be a block behind.
-		if funding := s.fundingOf(a); a.Note != nil && !a.Note.IsReceipt() && funding != a.Note.Funding && (funding != a.shownOn || a.sentAt < s.shared.Tip) {
+		if funding := s.needsNoteOn(a); funding != (wire.OutPoint{}) && (funding != a.shownOn || a.sentAt < s.shared.Tip) {
 			a.sentOn, a.shownOn = nil, funding
 		}
 		if conn := s.peers.Conn(a.Peer); a.Note.IsReceipt() && s.shared.Height >= int32(a.Note.Height)+channel.ReceiptLife {
@@ -214,7 +217,7 @@ func (s *acceptor) sendAcceptances() (due time.Time) {
 }
 
 func (a *acceptance) answer() *lnwire.ArrivalAnswer {
-	return &lnwire.ArrivalAnswer{ArrivalID: a.ArrivalID, Preimage: &a.Preimage, Note: a.Note, Sources: a.Sources}
+	return &lnwire.ArrivalAnswer{ArrivalID: a.ArrivalID, Preimage: &a.Preimage, Note: a.Note, Others: a.Others, Sources: a.Sources}
 }
 
 // ShowNotes comes before a connection's channel_reestablish. A hub that has lost a push would take that for
@@ -245,25 +248,39 @@ func (s *Buyer) Awaited() (sum ln.Msat) {
 	return sum
 }
 
-// fundingOf returns the funding that an acceptance's note should name, or zero.
-func (s *acceptor) fundingOf(a *acceptance) wire.OutPoint {
+// fundingsOf returns those that an acceptance's notes should name.
+func (s *acceptor) fundingsOf(a *acceptance) []wire.OutPoint {
 	for _, e := range s.peers.ChannelsOf(a.Peer) {
 		if e.Alias == a.Channel {
-			return e.Splicer.NoteFunding(a.Hash)
+			return e.Splicer.NoteFundings(a.Hash)
 		}
 	}
-	return wire.OutPoint{}
+	return nil
 }
 
-// takeRenewal reports whether a result is the same debt's note on the funding that it should name, and keeps that.
+// needsNoteOn returns one of those that they do not, or zero.
+func (s *acceptor) needsNoteOn(a *acceptance) wire.OutPoint {
+	if a.Note == nil || a.Note.IsReceipt() {
+		return wire.OutPoint{}
+	}
+	return uncovered(s.fundingsOf(a), allNotes(a.Note, a.Others))
+}
+
+func (s *acceptor) keepNotes(a *acceptance, m *lnwire.ArrivalResult) {
+	if a.Note = m.Note; format.Has(format.DebtNotesByFunding) {
+		a.Others = allNotes(m.Note, m.Others)[1:]
+	}
+	s.env.Put(a.key(), codec.Marshal(a))
+}
+
+// takeRenewal reports whether a result has the same debt's note on the likeliest funding, and keeps its notes.
 func (s *acceptor) takeRenewal(from ln.NodeID, m *lnwire.ArrivalResult) bool {
 	for _, a := range s.accepted {
 		if a.Peer != from || a.ArrivalID != m.ArrivalID || a.Note == nil || a.Note.IsReceipt() || m.Note == nil || m.Note.IsReceipt() {
 			continue
 		}
-		if m.Note.Request == a.Note.Request && m.Note.Amount == a.Note.Amount && m.Note.Funding == s.fundingOf(a) {
-			a.Note = m.Note
-			s.env.Put(a.key(), codec.Marshal(a))
+		if m.Note.Request == a.Note.Request && m.Note.Amount == a.Note.Amount && slices.Index(s.fundingsOf(a), m.Note.Funding) == 0 {
+			s.keepNotes(a, m)
 			return true
 		}
 	}
@@ -287,8 +304,7 @@ func (s *acceptor) receiveResult(from ln.NodeID, m *lnwire.ArrivalResult) {
 		return ok && offer.ArrivalID == m.ArrivalID
 	})
 	if m.Collected && m.Note != nil {
-		a.Note = m.Note
-		s.env.Put(a.key(), codec.Marshal(a))
+		s.keepNotes(a, m)
 	} else {
 		s.forget(a)
 	}

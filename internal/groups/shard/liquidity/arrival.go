@@ -206,8 +206,7 @@ func (s *Seller) receiveAnswer(from ln.NodeID, m *lnwire.ArrivalAnswer) {
 	case m.Preimage != nil && m.Preimage.Hash() != m.Hash:
 		s.shard.Complain(from, "ignoring an arrival_answer with a wrong preimage")
 	case m.Note != nil:
-		s.readNote(from, m)
-		s.renewNote(from, m)
+		s.readNotes(from, m)
 	case s.takeVerdict(from, m):
 	case o != nil && o.Peer == from && o.arrival.stands(m.ArrivalID):
 		// The answer to a repeat may differ, and a payee that has accepted waits for the result.
@@ -217,36 +216,6 @@ func (s *Seller) receiveAnswer(from ln.NodeID, m *lnwire.ArrivalAnswer) {
 		s.orders.activate(o, s.shared.Now)
 	case m.Preimage != nil:
 		s.sendResult(from, m.ArrivalID, s.shard.Owes(from, m.Hash))
-	}
-}
-
-// readNote looks for a push that a restore has made us forget. Its payer pays only if it has been delivered, or is owed again.
-func (s *Seller) readNote(from ln.NodeID, m *lnwire.ArrivalAnswer) {
-	paid := m.Note.IsReceipt()
-	for _, e := range s.shard.ChannelsOf(from) {
-		if channel.HasForgottenPush(e, m.Hash, m.Note) {
-			s.log.Warn("a peer shows a debt that the backup lacks; it is paid if the channel closes on that funding",
-				"channel", e.Alias, "hash", m.Hash, "owed_sat", m.Note.Amount, "funding", m.Note.Funding)
-			s.shard.TakeDebtNote(e.Alias, m)
-			paid = true
-		}
-	}
-	if !paid && s.shard.TakeLateNote(from, m) {
-		s.log.Warn("a peer shows a debt that the backup lacks, of a closed channel; it is paid by a new one", "hash", m.Hash, "owed_sat", m.Note.Amount)
-		paid = true
-	}
-	if paid && m.Preimage != nil {
-		s.shard.CollectPush(from, m)
-	}
-}
-
-// renewNote gives a payee a note on another funding, if its push waits for the splice that makes that.
-// Only a close of a note's own funding proves the debt to a restored hub.
-func (s *Seller) renewNote(from ln.NodeID, m *lnwire.ArrivalAnswer) {
-	for _, e := range s.shard.ChannelsOf(from) {
-		if note := e.Splicer.DebtNote(m.Hash); note != nil && note.Funding != m.Note.Funding {
-			s.sendResult(from, m.ArrivalID, true)
-		}
 	}
 }
 
@@ -285,10 +254,8 @@ func (s *Seller) sendResult(payee ln.NodeID, id lnwire.ArrivalID, collected bool
 		return
 	}
 	m := &lnwire.ArrivalResult{ArrivalID: id, Collected: collected}
-	for _, e := range s.shard.ChannelsOf(payee) {
-		if collected && m.Note == nil {
-			m.Note = e.Splicer.DebtNote(id.Hash)
-		}
+	if notes := s.notesFor(payee, id.Hash); collected && len(notes) > 0 {
+		m.Note, m.Others = &notes[0], notes[1:]
 	}
 	send(s.shard, payee, m)
 	s.shard.Flush(payee)

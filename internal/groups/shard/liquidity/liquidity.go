@@ -49,9 +49,9 @@ type Shard interface {
 	// Owes reports whether we have collected a payment for a peer, and have yet to deliver it.
 	Owes(peer ln.NodeID, hash ln.Hash) bool
 	// TakeDebtNote takes a note for which channel.HasForgottenPush holds. That proves the disk old.
-	TakeDebtNote(ln.ShortID, *lnwire.ArrivalAnswer)
+	TakeDebtNote(ln.ShortID, ln.Hash, *lnwire.DebtNote)
 	// TakeLateNote enters the debt of a note whose channel is archived, and reports whether that was news.
-	TakeLateNote(peer ln.NodeID, shown *lnwire.ArrivalAnswer) bool
+	TakeLateNote(ln.NodeID, ln.Hash, *lnwire.DebtNote) bool
 	// CollectPush has a restored hub seek the payer of a push. Any other ignores it.
 	CollectPush(payee ln.NodeID, receipt *lnwire.ArrivalAnswer)
 	// CountPaidOut adds a settled offer to a channel's activity.

@@ -8,10 +8,13 @@ import (
 	"github.com/btcsuite/btcd/chainhash/v2"
 	"github.com/btcsuite/btcd/wire/v2"
 
+	"harborlane.example/spliced/internal/base/format"
 	"harborlane.example/spliced/internal/base/ln"
 	"harborlane.example/spliced/internal/bolt/keys"
 	"harborlane.example/spliced/internal/bolt/lnwire"
+	"harborlane.example/spliced/internal/money/recovery"
 	"harborlane.example/spliced/internal/protocol/channel/events"
+	"harborlane.example/spliced/internal/protocol/splice"
 )
 
 // A hub that is restored has forgotten the pushes that it came to owe after its backup. So it gives each payee a sealed note,
@@ -25,30 +28,38 @@ type forgottenPush struct {
 	HandedOver bool `cbor:"3,keyasint,omitzero"`
 }
 
-// DebtNote returns a note for the push that we owe for a payment, or nil.
-func (sp *Splicer) DebtNote(hash ln.Hash) *lnwire.DebtNote {
+// MaxDebtNotes is the most that one push has at a time.
+const MaxDebtNotes = 1 + splice.MaxCandidates
+
+// DebtNotes returns a note on each of the NoteFundings, if we owe the push of a payment.
+func (sp *Splicer) DebtNotes(hash ln.Hash) (notes []lnwire.DebtNote) {
 	r := sp.pushOf(hash)
 	if r == nil || r.ID > sp.LastPush {
 		return nil
 	}
-	n := &lnwire.DebtNote{Funding: sp.NoteFunding(hash), Height: uint32(sp.node.Height), Request: r.ID, Amount: r.Push.Amount}
-	n.Seal = sealOf(sp.node.Ring, sp.host.On().ID, hash, n, new(sp.host.Peer())[:])
-	return n
+	for _, funding := range sp.NoteFundings(hash) {
+		n := lnwire.DebtNote{Funding: funding, Height: uint32(sp.node.Height), Request: r.ID, Amount: r.Push.Amount}
+		n.Seal = sealOf(sp.node.Ring, sp.host.On().ID, hash, &n, new(sp.host.Peer())[:])
+		notes = append(notes, n)
+	}
+	return notes
 }
 
-// NoteFunding is the funding on which the channel would close without a payment's push. If that waits for an earlier splice,
-// it is that splice's, which confirms whatever becomes of the hub's disk.
-func (sp *Splicer) NoteFunding(hash ln.Hash) wire.OutPoint {
-	earlier, _ := sp.likeliest()
+// NoteFundings are those on which the channel could close without a payment's push. The likeliest is first: if the push waits for
+// an earlier splice, that confirms whatever becomes of the hub's disk.
+func (sp *Splicer) NoteFundings(hash ln.Hash) []wire.OutPoint {
+	all := []wire.OutPoint{sp.host.Funding().OutPoint}
+	likeliest, _ := sp.likeliest()
 	for k := range sp.Candidates {
-		if k.Push.Hash == hash {
-			earlier = nil
+		switch {
+		case k.Push.Hash == hash:
+		case k == likeliest:
+			all = slices.Insert(all, 0, k.OutPoint)
+		default:
+			all = append(all, k.OutPoint)
 		}
 	}
-	if earlier == nil {
-		return sp.host.Funding().OutPoint
-	}
-	return earlier.OutPoint
+	return all
 }
 
 // sealOf covers the channel's id and its peer, so a note is good for no other. The seals of 0.6.0 and earlier name no peer.
@@ -72,10 +83,11 @@ func (b Bearer) mayShow(ring *keys.Ring, id ln.ChannelID, hash ln.Hash, n *lnwir
 	return hmac.Equal(named[:], n.Seal[:]) || b.OwnsID && hmac.Equal(unnamed[:], n.Seal[:])
 }
 
-// HasForgotten reports whether a note is this channel's, and for a push of which its state has never known.
+// HasForgotten reports whether a note is this channel's, and for a push of which its state has never known, or does not know the end.
 // A push changes no commitment, so the note may be the only sign that the channel has gone back. The channel must own its id.
 func (sp *Splicer) HasForgotten(hash ln.Hash, n *lnwire.DebtNote) bool {
-	return sp.Archive(chainhash.Hash{}).lacks(sp.node.Ring, Bearer{Peer: sp.host.Peer(), OwnsID: true}, hash, n)
+	taken := func(f *forgottenPush) bool { return f.Note.Request == n.Request && f.Note.Funding == n.Funding }
+	return !slices.ContainsFunc(sp.Forgotten, taken) && sp.Archive(chainhash.Hash{}).lacks(sp.node.Ring, Bearer{Peer: sp.host.Peer(), OwnsID: true}, hash, n)
 }
 
 // PushArchive is what checks a note once its channel is gone.
@@ -83,17 +95,24 @@ type PushArchive struct {
 	Channel  ln.ChannelID  `cbor:"1,keyasint"`
 	Funding  wire.OutPoint `cbor:"2,keyasint"`
 	LastPush uint64        `cbor:"3,keyasint,omitzero"`
-	// Shown has the requests of the notes that have been taken.
+	// Shown has the requests of the notes whose debts the shard has been given.
 	Shown []uint64 `cbor:"4,keyasint,omitempty"`
 	// Spent is the txid of the funding that the close has spent. A lost splice may have replaced Funding.
 	Spent chainhash.Hash `cbor:"5,keyasint"`
+	// Undecided is as in State.
+	Undecided []uint64 `cbor:"6,keyasint,omitempty"`
+	// Stale says that the channel is known to have lost records, so that a note is likelier to come.
+	Stale bool `cbor:"7,keyasint,omitzero"`
 }
 
 // Archive takes the txid of the funding that a final close has spent.
 func (sp *Splicer) Archive(spent chainhash.Hash) *PushArchive {
-	a := &PushArchive{Channel: sp.host.On().ID, Funding: sp.host.Funding().OutPoint, LastPush: sp.LastPush, Spent: spent}
+	a := &PushArchive{Channel: sp.host.On().ID, Funding: sp.host.Funding().OutPoint, LastPush: sp.LastPush, Spent: spent, Undecided: sp.Undecided}
+	a.Stale = sp.host.Condition().Freshness == recovery.Stale && format.Has(format.DebtNotesByFunding)
 	for _, f := range sp.Forgotten {
-		a.Shown = append(a.Shown, f.Note.Request)
+		if f.HandedOver {
+			a.Shown = append(a.Shown, f.Note.Request)
+		}
 	}
 	return a
 }
@@ -103,7 +122,8 @@ func (a *PushArchive) lacks(ring *keys.Ring, by Bearer, hash ln.Hash, n *lnwire.
 	if a.Funding.Hash == n.Funding.Hash && a.Funding != n.Funding {
 		return false
 	}
-	return by.mayShow(ring, a.Channel, hash, n) && n.Request > a.LastPush && !slices.Contains(a.Shown, n.Request)
+	open := n.Request > a.LastPush || slices.Contains(a.Undecided, n.Request)
+	return open && !slices.Contains(a.Shown, n.Request) && by.mayShow(ring, a.Channel, hash, n)
 }
 
 // Redeem returns the debt of a note that no splice has paid, once. It returns nil for any other note.

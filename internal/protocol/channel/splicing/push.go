@@ -7,6 +7,7 @@ import (
 
 	"github.com/btcsuite/btcd/chainhash/v2"
 
+	"harborlane.example/spliced/internal/base/format"
 	"harborlane.example/spliced/internal/base/ln"
 	"harborlane.example/spliced/internal/bolt/lnwire"
 	"harborlane.example/spliced/internal/bolt/lsps"
@@ -192,6 +193,10 @@ func (r *request) handOverPush(v *op.Splice) {
 	case v.Status == op.SpliceUnknown || is.Active && is.Freshness == recovery.Stale:
 		v.Status = op.SpliceUnknown
 		v.Reason = fmt.Sprintf("%s; if it was not, the peer is owed %d sat", errSpliceForgotten.Message, r.Push.Amount)
+		if format.Has(format.DebtNotesByFunding) {
+			r.sp.Undecided = append(r.sp.Undecided, r.ID)
+			v.Reason += ", which a new channel brings if its note proves that"
+		}
 	default:
 		r.sp.host.Raise(&events.Unpushed{Push: r.Push})
 	}

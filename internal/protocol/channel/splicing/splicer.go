@@ -70,6 +70,8 @@ type State struct {
 	LastPush uint64 `cbor:"39,keyasint,omitzero"`
 	// Forgotten has the pushes that a lost state came to owe, as far as the member has proved them.
 	Forgotten []*forgottenPush `cbor:"38,keyasint,omitzero"`
+	// Undecided has the ids of the pushes that a lost splice may have delivered. A note can show that none has.
+	Undecided []uint64 `cbor:"61,keyasint,omitzero"`
 	// Buried has the last dead candidates that a member has dropped from this funding.
 	Buried []chainhash.Hash `cbor:"40,keyasint,omitzero"`
 	// Schedule is the hub's, as last told. The hub repeats it until the member holds commitment NoticeUntil.
