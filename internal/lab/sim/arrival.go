@@ -43,12 +43,14 @@ func (k *link) noteArrival(message lnwire.Message) {
 	case *lnwire.ArrivalOffer:
 		if p := k.purchaseOf(m.Hash); p != nil && k.node == k.hub && m.Via != (ln.ChannelID{}) {
 			p.purchase.push = m.Push.Msat()
+			k.backUpBeforeDebt(m)
 		}
 	case *lnwire.ArrivalAnswer:
 		if p := k.purchaseOf(m.Hash); m.Preimage != nil && k.sound() && k.other.sound() && (p.intent != accept || p.purchase.tooDear || p.order.Amount-p.purchase.push > p.purchase.agreed) {
 			k.fail("%v accepts %d msat for %v", k, p.purchase.push, p)
 		}
 	case *lnwire.ArrivalResult:
+		k.stealNote(m)
 		if p := k.purchaseOf(m.Hash); p != nil && m.Collected && k.node == k.hub {
 			p.purchase.collected = true
 			p.forgetFailedHTLC()

@@ -160,8 +160,9 @@ func (e *end) shard() group.Index { return e.node.shardOfPeer(e.other().node) }
 
 // view asks the running node, and returns nil if it does not have the channel.
 func (e *end) view() *op.Channel {
-	if list := ask[op.Channels](e.node, e.shard(), &op.ListChannels{ID: e.id}); len(list.Channels) > 0 {
-		return &list.Channels[0]
+	list := ask[op.Channels](e.node, e.shard(), &op.ListChannels{ID: e.id})
+	if own := where(list.Channels, func(c op.Channel) bool { return !e.isImpostor(c.Peer) }); len(own) > 0 {
+		return &own[0]
 	}
 	return nil
 }

@@ -35,6 +35,10 @@ type corner struct {
 	arrivals bool
 	// policies has phones buy room under a standing fee policy.
 	policies bool
+	// impostors has peers with no money name the fundings of others, show their notes, and hand the hub's messages back.
+	impostors bool
+	// staleBlocks has chain servers answer from blocks that they then lose.
+	staleBlocks bool
 	// blinded has half of the forwards go along blinded paths.
 	blinded bool
 	// treasury has the hub top up its first peer, and reclaim idle money from the others.
@@ -95,6 +99,8 @@ var namedCorners = []corner{
 	{name: "rollbacks", vaults: true, rollbacks: true},
 	{name: "arrivals", newcomers: true, arrivals: true, often: []string{"reorg", "bumps", "double-spend"}},
 	{name: "policies", newcomers: true, arrivals: true, policies: true, often: []string{"crash", "disconnect"}},
+	{name: "impostors", newcomers: true, arrivals: true, impostors: true, often: []string{"reorg"}},
+	{name: "stale-blocks", staleBlocks: true, often: []string{"splices", "settlements", "miners"}},
 	{name: "blinded", blinded: true, often: []string{"payments", "crash", "force-close", "hub-rollback"}},
 	{name: "towers", towers: true, often: []string{"splices", "bumps", "crash"}},
 	{name: "delayed-refunds", long: true, refunds: true, often: []string{"splices", "bumps", "miners", "cheat"}},

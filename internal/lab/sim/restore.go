@@ -59,7 +59,7 @@ func (n *node) allEnds() (ends []*end) {
 // then overrides the restart rule.
 func (w *world) rollBackHub() {
 	hub := w.hub
-	if !hub.sound() || hub.backedUp {
+	if !hub.sound() || hub.backedUp || w.corner.impostors { // which has its own moment for that
 		return
 	}
 	hub.backedUp = true
@@ -101,6 +101,10 @@ func (w *world) backUpAndRollBack() {
 		hub.turnStale()
 		w.cheatStaleHub()
 		hub.override()
+	}
+	if w.corner.impostors {
+		w.impostors.rollBack = rollBack
+		return
 	}
 	w.after(w.upTo(10*time.Second), func() {
 		if w.network != nil { // which has payments in flight all the time

@@ -229,7 +229,8 @@ func (s source) Next(after chain.Cursor, deliver func(*chain.Block)) {
 }
 
 func (s source) Outputs(outpoints []wire.OutPoint, done func([]chain.Output)) {
-	s.later(s.upTo(30*ms), func() { s.whenServed(func() { s.chain.Source().Outputs(outpoints, done) }, pruned, lagging) })
+	answer := func(outputs []chain.Output) { done(s.fromStaleBlock(outpoints, outputs)) }
+	s.later(s.upTo(30*ms), func() { s.whenServed(func() { s.chain.Source().Outputs(outpoints, answer) }, pruned, lagging) })
 }
 
 func (s source) Mempool(outpoints []wire.OutPoint, done func([]*wire.MsgTx)) {

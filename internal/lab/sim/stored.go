@@ -19,6 +19,7 @@ import (
 
 // checkSaved finds a change that a channel has made and not stored.
 func (l *life) checkSaved(c *lnchannel.Channel) {
+	l.checkImpostor(c)
 	if err := c.CompareWithStore(); err != nil {
 		l.fail("%v: %v", l, err)
 	}
@@ -33,6 +34,9 @@ func (l *life) checkSkipped(c *lnchannel.Channel, b *chain.Block) {
 
 // checkStored judges a channel as a node's disks now hold it. stored is nil if they no longer do.
 func (n *node) checkStored(alias ln.ShortID, stored *op.Commitments) {
+	if stored != nil && n.isImpostor(stored.Channel.Peer) {
+		return
+	}
 	var e *end
 	for _, c := range n.channels {
 		if own := c.endOf(n); own != nil && (own.alias == alias || stored != nil && stored.Channel.ID == c.id) {
@@ -90,6 +94,7 @@ func (e *end) noteFundings(before *op.Commitments) {
 		}
 		if k.Dead && !known.dead {
 			known.dead = true
+			e.checkDeath(known)
 			e.count("dead candidates")
 		}
 		pending = pending || v.Pending == k.LocalDelta

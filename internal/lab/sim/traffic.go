@@ -161,6 +161,9 @@ func (w *world) storm() {
 	if w.corner.arrivals {
 		w.repeatedly(w.paced(time.Second), w.outgrow)
 	}
+	if w.corner.impostors {
+		w.unleashImpostors()
+	}
 	if w.corner.newcomers {
 		w.repeatedly(4*time.Second, w.welcome)
 		w.repeatedly(2*time.Second, w.buyInbound)
@@ -285,11 +288,14 @@ func (w *world) bump() {
 // holdFundings has miners pass over a channel's splices for a while.
 func (w *world) holdFundings() {
 	if e := pick(w, w.openEnds()...); e != nil {
-		at := e.stored.Channel.Funding
-		w.chain.Hold(at)
-		w.miner.held = append(w.miner.held, at)
-		w.after(w.upTo(w.lasting(12*time.Second)), func() { w.chain.Release(at) })
+		w.holdFunding(e.stored.Channel.Funding)
 	}
+}
+
+func (w *world) holdFunding(at wire.OutPoint) {
+	w.chain.Hold(at)
+	w.miner.held = append(w.miner.held, at)
+	w.after(w.upTo(w.lasting(12*time.Second)), func() { w.chain.Release(at) })
 }
 
 // rival returns any splice of any channel that was ever broadcast and is not in a block, or nil.

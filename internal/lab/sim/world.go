@@ -84,6 +84,7 @@ type world struct {
 	lastRestored *machine
 	tripwires    []*tripwire
 	splits       splits
+	impostors    impostors
 	// rewinds has the rows that each override of one of the hub's groups took it back to, or nil if it lost none.
 	rewinds map[group.Index][]rows
 }
