@@ -19,6 +19,10 @@ Four bugs came of it: [oath-1](bugs/oath-1-a-debt-is-paid-twice.md), [oath-2](bu
 | Source tags and receipts | They name an alias, which only we choose | Unchanged |
 | A call that names a channel by id | It prefers one that is in use | Unchanged. A wallet's own hub can still make an id ambiguous, and the alias then works |
 
+The simulator's corner `impostors` has these peers. Of its first 12 seeds, 10 fail without the test of basepoints, 5 without the rules for notes, and 3 without the rule for the mempool.
+The first version restored the hub at random, and no seed failed without those last two rules: it seldom had a note, an impostor and a backup of the same channel. It now takes the backup at the offer, and restores at the note.
+The corner `stale-blocks` fails in 2 of 12 seeds without the rule of [hops-1](bugs/hops-1-a-stale-block-kills-a-live-settlement.md).
+
 ## How a hub knows its own keys
 
 | Option | Verdict |

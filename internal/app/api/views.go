@@ -150,6 +150,7 @@ func invoiceView(i *op.Invoice) *pb.Invoice {
 		AmountMsat: int64(i.Amount), ReceivedMsat: int64(i.Received), ReversedMsat: int64(i.Reversed), Description: text(i.Description),
 		Keysend: i.Keysend, CreatedAt: timestamp(i.Created), ExpiresAt: timestamp(i.Expires), OpeningFeeMsat: int64(opening),
 		FallbackFeeMsat: int64(fallback), IdempotencyKey: keyView(i.Key), KeyOwner: keyOwnerView(i.Key), ExternalId: text(i.ExternalID), PaidAt: timestamp(i.Paid),
+		PreimageRevealed: i.Revealed,
 	}
 }
 

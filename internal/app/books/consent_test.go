@@ -99,3 +99,35 @@ func TestAWalletTakesNoPushBeyondItsPayment(t *testing.T) {
 	require.Nil(t, push(paid, paid-1))
 	require.NotNil(t, push(paid+paid/100, 2*paid))
 }
+
+func TestRepeatedOffersDoNotKeepAnInvoiceFromBeingCancelled(t *testing.T) {
+	a := newArrival(t, rig.Options{}, rig.Options{})
+	a.holdOffer(tooLarge)
+	opening := func(m *lnwire.ArrivalOffer) { m.Via = ln.ChannelID{} }
+	cancel := &op.CancelInvoice{Hash: a.pay.Hash}
+	a.offerAgain(opening)
+	require.Equal(t, op.Unavailable, rig.Ask[op.Error](a.phone.Node, cancel).Code)
+	require.Empty(t, a.offerAgain(opening).Failures, "the hub may be funding a channel for it")
+	a.phone.Crash()
+	a.phone.Wire.Connect()
+	for range 4 {
+		a.Advance(30 * time.Second)
+		a.offerAgain(opening)
+	}
+	require.NotEmpty(t, a.offerAgain(opening).Failures)
+	require.Equal(t, op.InvoiceCancelled, rig.Ask[op.Invoice](a.phone.Node, cancel).Status)
+}
+
+func TestAnUnpaidInvoiceShowsThatTheHubHasItsPreimage(t *testing.T) {
+	a := newArrival(t, rig.Options{}, rig.Options{})
+	invoice := func() *op.Invoice { return rig.Ask[op.Invoice](a.phone.Node, &op.GetInvoice{Hash: a.pay.Hash}) }
+	require.False(t, invoice().Revealed)
+	rig.Edit(a.phone.Far.Out, func(m *lnwire.ArrivalResult) { m.Collected, m.Note = false, nil })
+	a.collect()
+	a.phone.Crash()
+	for _, status := range []op.InvoiceStatus{op.InvoiceOpen, op.InvoiceExpired} {
+		require.Equal(t, status, invoice().Status)
+		require.True(t, invoice().Revealed)
+		a.Advance(time.Hour)
+	}
+}

@@ -158,6 +158,9 @@ func showInvoice[A interface{ GetInvoice() *pb.Invoice }](p *page, answer A) {
 	if i.ReversedMsat != 0 {
 		p.field("Taken back", msat(i.ReversedMsat))
 	}
+	if i.PreimageRevealed {
+		p.field("Preimage", "the hub has it, and says that it has collected nothing")
+	}
 	p.field("Description", i.Description)
 	if i.ExternalId != "" {
 		p.field("External id", i.ExternalId)

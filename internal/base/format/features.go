@@ -43,6 +43,8 @@ const (
 	RefutedFundings Feature = 10
 	// DebtNotesByFunding keeps a note for each funding that a channel could close on, and lets one decide a push that a restore has left unknown.
 	DebtNotesByFunding Feature = 10
+	// DistrustedInvoices stores that an unpaid invoice's preimage is out, and that its cancel has been refused.
+	DistrustedInvoices Feature = 10
 )
 
 // Keys and restores.

@@ -120,7 +120,7 @@ func (i *Invoice) Walk(w *codec.Walker) {
 	codec.Bytes(w, &i.Description)
 	codec.Bytes(w, &i.Status)
 	kept, arrived, filed := i.FeeKept != 0, i.Channel != 0, !i.Filed.IsZero()
-	w.Flags(&i.Keysend, &kept, &arrived, &filed, &i.Fallback)
+	w.Flags(&i.Keysend, &kept, &arrived, &filed, &i.Fallback, &i.Revealed)
 	w.Time(&i.Created)
 	w.Time(&i.Expires)
 	w.Time(&i.Paid)

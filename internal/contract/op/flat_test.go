@@ -29,7 +29,7 @@ func TestRowsAndEventsReadBack(t *testing.T) {
 			Failure: failure, Parts: 3, Attempts: 6, Created: at, Ended: at.Add(1), Filed: at.Add(2), Undelivered: 2, Refunded: 3,
 		},
 		&Invoice{
-			Hash: ln.Hash{1}, Amount: 2, Received: 3, Description: "tea", Status: InvoicePaid, Keysend: true, Fallback: true, Created: at,
+			Hash: ln.Hash{1}, Amount: 2, Received: 3, Description: "tea", Status: InvoicePaid, Keysend: true, Fallback: true, Revealed: true, Created: at,
 			Expires: at.Add(1), Paid: at.Add(2), Filed: at.Add(3), Text: "text", Reversed: 4, OpeningFee: 5, FeeKept: 300, Channel: 6, Key: "key", ExternalID: "order",
 		},
 		&Event{At: at, Body: []byte{1, 2}},

@@ -190,6 +190,8 @@ type Invoice struct {
 	ExternalID string  `cbor:",omitempty"`
 	// Channel is our alias of the one that brought the first part of its payment. A hub need not use the one in the hint.
 	Channel ln.ShortID `cbor:",omitempty"`
+	// Revealed says that it is unpaid, though the hub has had its preimage.
+	Revealed bool `cbor:",omitempty"`
 	// Filed is as in a Payment.
 	Filed time.Time `cbor:",omitzero"`
 	// Warning says why it cannot be paid now. Only CreateInvoice gives it, and it is not stored.

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"harborlane.example/spliced/internal/base/codec"
+	"harborlane.example/spliced/internal/base/format"
 	"harborlane.example/spliced/internal/base/ln"
 	"harborlane.example/spliced/internal/bolt/lnwire"
 	"harborlane.example/spliced/internal/bolt/lsps"
@@ -61,14 +62,14 @@ func (reg *Registry) checkArrival(from ln.NodeID, m *lnwire.ArrivalOffer) (answe
 	}
 	switch {
 	case inv == nil || m.Push == 0 || !reg.trusts(inv, from, terms.Total) || terms.Fee > reg.mayKeep(inv, terms.Total) || slices.ContainsFunc(s.Parts, unfit):
-		for _, p := range s.Parts {
-			answer.Failures = append(answer.Failures, onion.Fail(p.From.Secret, p.rejection()))
-		}
+		answer.Failures = s.reasons((*part).rejection)
 	case len(s.Parts) > 1 && slices.ContainsFunc(s.Parts, func(p *part) bool { return p.Stated >= p.Total }):
 		// A hub of 0.4.0 joins one payer's whole payment to another's parts. Either may try again.
-		for _, p := range s.Parts {
-			answer.Failures = append(answer.Failures, onion.Fail(p.From.Secret, onion.Failure{Code: onion.TemporaryNodeFailure, Cause: onion.CauseBusy}))
-		}
+		answer.Failures = s.reasons(func(*part) onion.Failure {
+			return onion.Failure{Code: onion.TemporaryNodeFailure, Cause: onion.CauseBusy}
+		})
+	case m.Via == ln.ChannelID{} && reg.unwanted(inv) && !reg.awaits(inv): // The cancel is about to be repeated.
+		answer.Failures = s.reasons(func(*part) onion.Failure { return onion.Failure{Code: onion.TemporaryNodeFailure} })
 	case len(rivals) > 0: // The hub keeps the first payer's parts, and waits for the rest of them.
 		answer.Failures = make([][]byte, len(s.Parts))
 		for _, i := range rivals {
@@ -79,11 +80,17 @@ func (reg *Registry) checkArrival(from ln.NodeID, m *lnwire.ArrivalOffer) (answe
 	case s.complete():
 		paid = inv
 	default: // A hub takes an answer with no failure for a yes, and would fund a channel.
-		for _, p := range s.Parts {
-			answer.Failures = append(answer.Failures, onion.Fail(p.From.Secret, p.timeout()))
-		}
+		answer.Failures = s.reasons((*part).timeout)
 	}
 	return answer, paid, terms
+}
+
+// reasons fails each part of an offer.
+func (s *set) reasons(why func(*part) onion.Failure) (failures [][]byte) {
+	for _, p := range s.Parts {
+		failures = append(failures, onion.Fail(p.From.Secret, why(p)))
+	}
+	return failures
 }
 
 // mostPushed is what a payment's parts state, with the little that a payer may add, rounded up. As with HTLCs, it is at most twice the total.
@@ -162,7 +169,7 @@ func (reg *Registry) EndArrival(m *lnwire.ArrivalResult, channel ln.ShortID, kep
 		reg.shard.Feed.Post(ledger.Owed(inv.Paid, channel, inv.Hash, -inv.Owed))
 		reg.setStatus(inv, op.InvoiceArriving)
 	default:
-		inv.Owed = 0
+		inv.Owed, inv.Revealed = 0, format.Has(format.DistrustedInvoices)
 		reg.storeStatus(inv, op.InvoiceOpen) // It has read as open all along.
 	}
 }

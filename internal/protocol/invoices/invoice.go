@@ -57,6 +57,10 @@ type invoice struct {
 	// ByPolicy and Requested are as in op.AddInvoice. Agreed is the fee of the payment that is awaited.
 	ByPolicy, Requested bool
 	Agreed              agreement
+	// Revealed says that its seller has had the preimage, and has said that it collected nothing.
+	Revealed bool
+	// Unwanted is until when it takes no further payment that needs a new channel, since a cancel has been refused for one.
+	Unwanted time.Time
 }
 
 func (inv *invoice) view() *op.Invoice {
@@ -64,6 +68,7 @@ func (inv *invoice) view() *op.Invoice {
 		Hash: inv.Hash, Amount: inv.Amount, Received: inv.Received, Reversed: max(0, inv.Reversed), Description: inv.Description,
 		Status: inv.Status, Keysend: inv.Keysend, Created: inv.Created, Expires: inv.Expires, Paid: inv.Paid, Text: inv.Text,
 		OpeningFee: inv.OpeningFee, Fallback: inv.Fallback, FeeKept: inv.FeeKept, Channel: inv.Channel, Key: inv.Key, ExternalID: inv.ExternalID,
+		Revealed: inv.Revealed && inv.Paid.IsZero(),
 	}
 }
 
@@ -157,7 +162,7 @@ func (reg *Registry) cancel(inv *invoice) *op.Error {
 		return errPromised
 	}
 	if reg.awaits(inv) {
-		return errAwaited
+		return reg.deferCancel(inv)
 	}
 	switch inv.Status {
 	case op.InvoicePaid, op.InvoiceArriving, op.InvoiceReversed, op.InvoiceUnknown:

@@ -3,6 +3,7 @@ package invoices
 import (
 	"time"
 
+	"harborlane.example/spliced/internal/base/format"
 	"harborlane.example/spliced/internal/base/ln"
 	bolt11 "harborlane.example/spliced/internal/bolt/invoice"
 	"harborlane.example/spliced/internal/bolt/lnwire"
@@ -26,13 +27,27 @@ func (inv *invoice) orderedFrom(peer ln.NodeID) bool {
 
 var errAwaited = op.Errorf(op.Unavailable, "the hub is opening a channel for a payment of this invoice")
 
+// cancelGrace is how long a caller has to repeat a cancel, once the payment that held it up can no longer come.
+const cancelGrace = time.Hour
+
+// deferCancel refuses the cancel of an invoice that is awaited, and keeps the seller from making it wait again.
+func (reg *Registry) deferCancel(inv *invoice) *op.Error {
+	if !reg.unwanted(inv) && format.Has(format.DistrustedInvoices) {
+		inv.Unwanted = inv.Awaited.Add(cancelGrace)
+		reg.storeStatus(inv, op.InvoiceOpen)
+	}
+	return errAwaited
+}
+
+func (reg *Registry) unwanted(inv *invoice) bool { return reg.env.Now().Before(inv.Unwanted) }
+
 // VetOpening tells a seller whether we would take a payment over a channel that it has yet to fund. It returns nil while it cannot
 // judge. If we would, the invoice can neither expire nor be cancelled until then, so that the channel is paid for.
 func (reg *Registry) VetOpening(from ln.NodeID, m *lnwire.ArrivalOffer, until time.Time) *lnwire.ArrivalAnswer {
 	answer, inv, terms := reg.checkArrival(from, m)
-	// Only a payment that came before the expiry, and while the policy allowed it, extends an invoice. Otherwise a seller
-	// could keep it open, or keep its consent, for good.
-	if inv != nil && !reg.hasPassed(inv.Expires) && reg.consents(inv, from, terms.Total) {
+	// Only a payment that came before the expiry, while the policy allowed it and nobody had asked to cancel, extends an invoice.
+	// Otherwise a seller could keep it open, or keep its consent, for good.
+	if inv != nil && !reg.hasPassed(inv.Expires) && !reg.unwanted(inv) && reg.consents(inv, from, terms.Total) {
 		// The offer's push is in whole satoshis, and the HTLCs that follow it are not.
 		inv.Agreed = agreement{Total: terms.Total, Fee: min(terms.Fee+999, reg.mayKeep(inv, terms.Total))}
 		reg.setAwaited(inv, until)

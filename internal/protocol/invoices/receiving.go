@@ -121,5 +121,5 @@ func (inv *invoice) leavesNoTrace(status op.InvoiceStatus) bool {
 }
 
 func (inv *invoice) unlisted() bool {
-	return inv.Requested && (inv.Status == "" || inv.Status == op.InvoiceOpen)
+	return inv.Requested && !inv.Revealed && (inv.Status == "" || inv.Status == op.InvoiceOpen)
 }

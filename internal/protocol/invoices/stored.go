@@ -66,7 +66,8 @@ func (inv *invoice) Walk(w *codec.Walker) {
 	w.Time(&inv.Paid)
 	codec.Bytes(w, &inv.Description)
 	codec.Bytes(w, &inv.Text)
-	ordered := inv.Fallback || inv.Requested || !inv.Awaited.IsZero()
+	distrusted := inv.Revealed || !inv.Unwanted.IsZero()
+	ordered := distrusted || inv.Fallback || inv.Requested || !inv.Awaited.IsZero()
 	if w.More(inv.Channel != 0 || inv.FeeKept != 0 || ordered) {
 		codec.Number(w, &inv.Channel)
 		codec.Number(w, &inv.FeeKept)
@@ -76,6 +77,10 @@ func (inv *invoice) Walk(w *codec.Walker) {
 			if inv.ByPolicy {
 				codec.Number(w, &inv.Agreed.Total)
 				codec.Number(w, &inv.Agreed.Fee)
+			}
+			if w.More(distrusted) {
+				w.Flags(&inv.Revealed)
+				w.Time(&inv.Unwanted)
 			}
 		}
 	}

@@ -2181,9 +2181,11 @@ type Invoice struct {
 	ExternalId      string                 `protobuf:"bytes,13,opt,name=external_id,json=externalId,proto3" json:"external_id,omitempty"`
 	PaidAt          *timestamppb.Timestamp `protobuf:"bytes,14,opt,name=paid_at,json=paidAt,proto3" json:"paid_at,omitempty"`
 	// The token whose key idempotency_key is. It is empty for the admin's, and for a key that all tokens share.
-	KeyOwner      string `protobuf:"bytes,30,opt,name=key_owner,json=keyOwner,proto3" json:"key_owner,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	KeyOwner string `protobuf:"bytes,30,opt,name=key_owner,json=keyOwner,proto3" json:"key_owner,omitempty"`
+	// It is unpaid, but the hub was given its preimage for a payment that it then said it had not collected. If a payer shows the preimage, the hub has that money.
+	PreimageRevealed bool `protobuf:"varint,40,opt,name=preimage_revealed,json=preimageRevealed,proto3" json:"preimage_revealed,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Invoice) Reset() {
@@ -2326,6 +2328,13 @@ func (x *Invoice) GetKeyOwner() string {
 		return x.KeyOwner
 	}
 	return ""
+}
+
+func (x *Invoice) GetPreimageRevealed() bool {
+	if x != nil {
+		return x.PreimageRevealed
+	}
+	return false
 }
 
 // Payment is one that we sent.
@@ -3576,7 +3585,7 @@ const file_spliced_v1_types_proto_rawDesc = "" +
 	"\tlock_sent\x18\b \x01(\bR\blockSent\x12#\n" +
 	"\rlock_received\x18\t \x01(\bR\flockReceived\x12\x12\n" +
 	"\x04dead\x18\n" +
-	" \x01(\bR\x04dead\"\x82\x05\n" +
+	" \x01(\bR\x04dead\"\xaf\x05\n" +
 	"\aInvoice\x12\x12\n" +
 	"\x04text\x18\x01 \x01(\tR\x04text\x12!\n" +
 	"\fpayment_hash\x18\x02 \x01(\tR\vpaymentHash\x121\n" +
@@ -3598,7 +3607,8 @@ const file_spliced_v1_types_proto_rawDesc = "" +
 	"\vexternal_id\x18\r \x01(\tR\n" +
 	"externalId\x123\n" +
 	"\apaid_at\x18\x0e \x01(\v2\x1a.google.protobuf.TimestampR\x06paidAt\x12\x1b\n" +
-	"\tkey_owner\x18\x1e \x01(\tR\bkeyOwner\"\xd7\x03\n" +
+	"\tkey_owner\x18\x1e \x01(\tR\bkeyOwner\x12+\n" +
+	"\x11preimage_revealed\x18( \x01(\bR\x10preimageRevealed\"\xd7\x03\n" +
 	"\aPayment\x12'\n" +
 	"\x0fidempotency_key\x18\x01 \x01(\tR\x0eidempotencyKey\x12!\n" +
 	"\fpayment_hash\x18\x02 \x01(\tR\vpaymentHash\x12\x17\n" +
