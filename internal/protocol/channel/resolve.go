@@ -303,8 +303,8 @@ func (r *resolver) noteProgress(s onchain.Status) {
 		r.noteExpected()
 		c.raise(&events.Spent{Kind: s.Kind, TxID: s.TxID})
 	}
-	if before.Height != 0 && s.Height == 0 && c.Opening.onlyNamed() { // That was no close of this channel.
-		cl.TxID, cl.Forced, r.Closures, r.Expected, before.Settled = chainhash.Hash{}, true, nil, nil, false
+	if before.Height != 0 && s.Height == 0 && c.Opening.onlyNamed() { // That was no close of this channel, or has gone with its funding.
+		cl.TxID, cl.Forced, r.Closures, r.Expected, before.Settled = chainhash.Hash{}, cl.Forced || !cl.Signed(), nil, nil, false
 	}
 	if c.Opening.void() {
 		cl.TxID = chainhash.Hash{}

@@ -2,6 +2,7 @@ package settlement_test
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -110,4 +111,13 @@ func TestABlockOverrulesTheDeathOfACandidate(t *testing.T) {
 	h.Mine(2)
 	h.Advance(long)
 	h.locked(p)
+}
+
+func TestAMissedSpendIsFoundOnAFundingThatIsDatedTooEarly(t *testing.T) {
+	h := newHarbor(t, 2, rig.Options{})
+	h.hub.Tamper(func(c *channel.Channel) { c.Funding.ConfirmedAt-- })
+	h.Heal()
+	h.Advance(time.Hour)
+	h.request(h.phones...)
+	h.missTheWinner(h.phones[0])
 }

@@ -41,15 +41,16 @@ func (t *TxWatcher) FoundInputs(id chainhash.Hash) {
 }
 
 // FoundMissing takes an answer in which the chain that ends at a height lacks an input, and the transaction too.
+// That height may be too low, since it follows from a date that FoundMined may have given.
 func (t *TxWatcher) FoundMissing(id chainhash.Hash, height int32) {
 	w := t.asked(id)
-	if w == nil || height != w.askedAt {
+	if w == nil || height > w.askedAt {
 		return
 	}
-	switch w.missingAt = cmp.Or(w.missingAt, height); {
+	switch w.missingAt = cmp.Or(w.missingAt, w.askedAt); {
 	case w.doubted:
 		w.doubted, t.revised = false, true
-	case chain.Depth(w.missingAt, height) >= chain.FinalDepth:
+	case chain.Depth(w.missingAt, w.askedAt) >= chain.FinalDepth:
 		t.revise(w, chain.Fate{ConflictAt: w.missingAt})
 	}
 }
