@@ -7,17 +7,32 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"harborlane.example/spliced/internal/bolt/bolt3"
+	"harborlane.example/spliced/internal/bolt/lnwire"
 	"harborlane.example/spliced/internal/contract/op"
+	"harborlane.example/spliced/internal/crypto/curve"
 	"harborlane.example/spliced/internal/keeper/tower"
 	"harborlane.example/spliced/internal/lab/rig"
 )
 
-// openUnordered has the hub open zero-conf channels whose funding it keeps to itself.
+// openUnordered has the hub open zero-conf channels whose funding it keeps to itself, and call them ready as no honest hub would.
 func (m *market) openUnordered(count int) {
-	m.hub.Mute = true
+	m.hub.Mute, m.wire.Sent = true, nil
 	channels := slices.Repeat([]op.NewChannel{{Peer: m.phone.ID, Capacity: 100_000, ZeroConf: true}}, count)
 	m.hub.Call(&op.Open{Key: m.Key(), FeeLimit: rig.Capacity, Channels: channels})
 	m.Advance(time.Second)
+	for _, ready := range rig.Sent[*lnwire.ChannelReady](m.wire.From(m.phone)) {
+		lie := *ready
+		lie.NextPoint = bolt3.TowerKeys.Point(curve.Scalar{1})
+		m.wire.From(m.hub).Inject(&lie)
+	}
+	m.wire.From(m.phone).Hold()
+	m.Advance(time.Second)
+	m.wire.From(m.phone).Take()
+	m.wire.From(m.phone).Release()
+	for _, c := range m.phone.Channels() {
+		require.Equal(m.T, op.ChannelOpen, c.Status)
+	}
 }
 
 func TestAChannelOnTrustTakesAUseOfTheTowersTokenOnlyOnceItHasPaid(t *testing.T) {
