@@ -4,8 +4,8 @@ Found by the model that tested the tower, on the real programs. 14 of 16 phones 
 
 **Cause.** The shortfall went by the coins that the channel had leased, and was sent before the wallet had answered or read the missed blocks.
 
-**Fix.** A channel reports a shortfall only after the wallet has refused it at the tip, in this block. A wallet that is behind says so in its refusal, and is asked again (`channel/towersponsor.go`).
+**Fix.** A channel reports a shortfall only after the wallet has refused it at the tip, in this block, with no gift confirming. A wallet that is behind says so in its refusal, and is asked again (`channel/towersponsor.go`).
 
 **Tests.** `TestAPhoneThatHasACoinAsksItsSponsorForNone`, `TestAPhoneThatWakesLongAfterItsGiftAsksForNoOther` and `TestAPhoneThatRestartsInTheSameBlockStillAsksItsSponsor`.
 
-**Cost.** One letter to the wallet at a start. A phone that runs while its gift has one or two confirmations, over 12 blocks after it asked, still asks again.
+**Cost.** One letter to the wallet at a start.

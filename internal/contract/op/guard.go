@@ -11,7 +11,7 @@ const (
 	GuardAwaitsPeer GuardStatus = "awaits_peer"
 	// GuardAwaitsSplice says that the funding has had commitments without one, which only a splice makes invalid.
 	GuardAwaitsSplice GuardStatus = "awaits_splice"
-	// GuardAwaitsTower says that the tower has yet to answer in this run, or has failed, refused or fallen behind since.
+	// GuardAwaitsTower says that the tower lacks something that it would need to save the channel, or could not act in time.
 	GuardAwaitsTower GuardStatus = "awaits_tower"
 	Guarded          GuardStatus = "guarded"
 )

@@ -403,7 +403,7 @@ func channelOwner(alias ln.ShortID, claims bool) string {
 func (c *control) lend(alias ln.ShortID, need wallet.Need, g *letters.Grant) {
 	need.Claimant = alias
 	loan, err := c.wallet.Lender.Lend(channelOwner(alias, true), need)
-	if err != nil {
+	if err != nil && !c.wallet.AwaitsGift() {
 		g.Refusal, g.Passing = err.Message, c.blocks.Height() < c.blocks.Tip()
 	}
 	g.Coins, g.Contested = loan.Coins, loan.Contested

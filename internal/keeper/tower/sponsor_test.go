@@ -42,6 +42,12 @@ func TestAPhoneThatHasACoinAsksItsSponsorForNone(t *testing.T) {
 }
 
 func TestAPhoneThatWakesLongAfterItsGiftAsksForNoOther(t *testing.T) {
+	for _, depth := range []int{1, 13} {
+		t.Run(fmt.Sprint("confirmations: ", depth), func(t *testing.T) { wakeAfterAGift(t, depth) })
+	}
+}
+
+func wakeAfterAGift(t *testing.T, depth int) {
 	s := plainScene(t)
 	s.sleepIntoASpike()
 	s.phone.Restart()
@@ -49,9 +55,10 @@ func TestAPhoneThatWakesLongAfterItsGiftAsksForNoOther(t *testing.T) {
 	require.Len(t, s.gifts(), 1)
 	s.phone.Stop()
 	asked := eventsOf[tower.Sponsorship](s.tower)[0]
+	s.Mine(13 - depth)
 	_, err := s.Chain.Fund(wire.NewTxOut(int64(asked.Amount), asked.Payout))
 	require.NoError(t, err)
-	s.Mine(13)
+	s.Mine(depth)
 	s.phone.Restart()
 	s.Advance(5 * time.Second)
 	require.Len(t, s.gifts(), 1)

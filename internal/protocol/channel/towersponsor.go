@@ -22,7 +22,7 @@ type walletWord struct {
 
 func (c *Channel) hearWallet(g *letters.Grant) {
 	c.tower.wallet = walletWord{behind: g.Passing, at: c.env.Now}
-	if len(g.Coins) == 0 && !g.Passing {
+	if g.Refusal != "" && !g.Passing {
 		c.tower.wallet.refusedAt = c.env.Height
 	}
 }

@@ -147,7 +147,8 @@ type Grant struct {
 	Coins   []wallet.Coin `cbor:"2,keyasint"`
 	Parents [][]byte      `cbor:"3,keyasint"`
 	Script  []byte        `cbor:"4,keyasint"`
-	Refusal string        `cbor:"5,keyasint"`
+	// Refusal may be empty with no Coins, if a gift for Claims is confirming.
+	Refusal string `cbor:"5,keyasint"`
 	// Passing says that the wallet will have the coins once some that it has are deep enough, or free. For Claims it says that it has blocks to read.
 	Passing bool           `cbor:"6,keyasint,omitzero"`
 	Claims  bool           `cbor:"7,keyasint"`
