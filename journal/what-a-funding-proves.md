@@ -39,8 +39,8 @@ It costs a hub's process 4,096 public keys, once, and about 300 kB. A phone does
 
 ## Notes that 0.6.0 sealed
 
-Their seals name no peer, and a hub that is restored next week still owes them. A live channel takes one if it owns its id. The archive of closed channels has no keys, and 0.6.0 may have put the second end of a channel with itself there.
-So an old seal counts against the archive only once the hub knows that it has lost records. Two cases are left, and both need a note from before the upgrade and a channel that is archived:
+Their seals name no peer, nor do those from before the upgrade is finalized, and a hub that is restored next week still owes them. A live channel takes one if it owns its id. The archive of closed channels has no keys, and 0.6.0 may have put the second end of a channel with itself there.
+So an old seal counts against the archive only once the hub knows that it has lost records. Two cases are left, and both need such a note and a channel that is archived:
 a hub that is restored can pay the second end of a channel that 0.6.0 had with itself, and one whose restore nothing else reveals pays no such note.
 
 I first meant to take an old seal only on a channel that the hub opened or that has had a push. That refuses honest phones that opened their channel, and either end of a channel with itself can be given a push.

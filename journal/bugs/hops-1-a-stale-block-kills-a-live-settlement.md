@@ -12,6 +12,8 @@ A hub also checks each stored conflict once after a start, and neither announces
 Payments under 0.6.0 may have left it with none. As the opener it then repeats its feerate, so that the member signs at once. Otherwise the next payment does it. Meanwhile the channel has an alarm.
 A channel that 0.6.0 has already force-closed in that state stays closed, and needs the member's commitment.
 
+On the real programs, a hub of 0.6.0 was left so by the script that found this, and upgraded. It locked the settlement, and closed alone for 795,874 sat, as in the control.
+
 A flag from the chain client that an answer is ahead would have served for the first rule, but every source and test double would have had to set it.
 
 **Tests.** `TestAnAnswerFromAStaleBlockKillsNoCandidate`, `TestABlockOverrulesTheDeathOfACandidate` and `TestAHubMendsACandidateThatTheLastReleaseTookForDead`.

@@ -10,4 +10,4 @@
 
 **Tests.** `TestAHubIsNeverBothEndsOfAChannel`, `TestANoteIsNoNewsToTheOtherEndOfAChannelThatAHubHasWithItself` and `TestARestoredHubPaysANoteThatWasSealedByTheLastRelease`.
 
-**Cost.** A hub derives 4,096 public keys once. A hub that goes back to 0.6.0 cannot check the notes that this release has sealed until it is upgraded again.
+**Cost.** A hub derives 4,096 public keys once. Seals name the peer only from format 10 on, so that a hub can still go back to 0.6.0 (`TestASealNamesItsPeerOnceTheUpgradeIsFinal`). The other two rules hold at once.

@@ -8,6 +8,7 @@ import (
 	"github.com/btcsuite/btcd/wire/v2"
 	"github.com/stretchr/testify/require"
 
+	"harborlane.example/spliced/internal/base/format"
 	"harborlane.example/spliced/internal/base/ln"
 	"harborlane.example/spliced/internal/bolt/lnwire"
 	"harborlane.example/spliced/internal/chain/chaintest"
@@ -130,6 +131,17 @@ func TestARestoredHubPaysANoteThatWasSealedByTheLastRelease(t *testing.T) {
 		}
 		require.Equal(t, pushed, a.delivered())
 	}
+}
+
+func TestASealNamesItsPeerOnceTheUpgradeIsFinal(t *testing.T) {
+	rig.InOwnProcess(t, func() {
+		for _, active := range []format.Number{format.Oldest, format.Newest} {
+			format.Activate(active)
+			a := newArrival(t, rig.Options{}, rig.Options{})
+			a.collect()
+			require.Equal(t, active == format.Oldest, a.lastNote(false).Note.Seal == a.lastNote(true).Note.Seal)
+		}
+	})
 }
 
 func TestAWithdrawalIsNoCloseOfAChannelThatNamesItsCoin(t *testing.T) {

@@ -39,6 +39,8 @@ const (
 
 // Debts, fundings and settlements.
 const (
+	// PeerSeals has a debt note's seal name its peer.
+	PeerSeals Feature = 10
 	// RefutedFundings stores that the chain has ruled out the funding of a channel that was taken on trust.
 	RefutedFundings Feature = 10
 	// DebtNotesByFunding keeps a note for each funding that a channel could close on, and lets one decide a push that a restore has left unknown.

@@ -37,9 +37,13 @@ func (sp *Splicer) DebtNotes(hash ln.Hash) (notes []lnwire.DebtNote) {
 	if r == nil || r.ID > sp.LastPush {
 		return nil
 	}
+	var peer [][]byte
+	if format.Has(format.PeerSeals) {
+		peer = append(peer, new(sp.host.Peer())[:])
+	}
 	for _, funding := range sp.NoteFundings(hash) {
 		n := lnwire.DebtNote{Funding: funding, Height: uint32(sp.node.Height), Request: r.ID, Amount: r.Push.Amount}
-		n.Seal = sealOf(sp.node.Ring, sp.host.On().ID, hash, &n, new(sp.host.Peer())[:])
+		n.Seal = sealOf(sp.node.Ring, sp.host.On().ID, hash, &n, peer...)
 		notes = append(notes, n)
 	}
 	return notes
@@ -62,7 +66,7 @@ func (sp *Splicer) NoteFundings(hash ln.Hash) []wire.OutPoint {
 	return all
 }
 
-// sealOf covers the channel's id and its peer, so a note is good for no other. The seals of 0.6.0 and earlier name no peer.
+// sealOf covers the channel's id and its peer, so a note is good for no other. Those of format 9 and earlier name no peer.
 func sealOf(ring *keys.Ring, id ln.ChannelID, hash ln.Hash, n *lnwire.DebtNote, peer ...[]byte) [32]byte {
 	var numbers []byte
 	for _, number := range []uint64{uint64(n.Funding.Index), uint64(n.Height), n.Request, uint64(n.Amount)} {
