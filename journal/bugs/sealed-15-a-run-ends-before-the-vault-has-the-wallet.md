@@ -4,7 +4,7 @@ Found by the model that tested the vault. After a move, or a restore of the vaul
 
 **Cause.** `mayStop` asked for a seal, and not for a whole pass. And a refill's first slice deleted the state that the vault still had.
 
-**Fix.** Each wait needs a pass that is known to be whole. `Close` does not, since it has 5 s and makes no such promise.
+**Fix.** Each wait needs a pass that is known to be whole. `Close` waits for that too, within its 5 s.
 A refill names the old state in its headers, and keeps those entries until its own pass is whole. A restore takes them as it takes any state from before a rollback: only with `CloseOpen`. They give way if the quota cannot hold both.
 
 The test of the kind found a sibling. A phone that had heard of a rollback stored that 100 ms later, so a start in between said `protected` while the refill was under way. It is now stored before the vault is written to.

@@ -84,6 +84,22 @@ func TestAPhoneThatSaysProtectedOrMayStopCanBeRestored(t *testing.T) {
 	require.Len(t, seen, 3, seen)
 }
 
+func TestARunDoesNotEndOnTheWordOfAVaultThatHasBeenRestoredSince(t *testing.T) {
+	for _, final := range []bool{false, true} {
+		b := newBench(t, 1)
+		d := b.enrolled()
+		backup := b.vault.Backup()
+		d.fill("row", 10)
+		d.rest()
+		b.vault.Restore(backup, true)
+		d.Seal(final)
+		for d.Run(); !d.now().MayStop; d.Run() {
+			d.arrive()(false)
+		}
+		require.True(t, b.mustRead().Sealed() && d.held(b.mustRead()))
+	}
+}
+
 func TestARestoreHoldsEachRowOnceHoweverOftenTheEntriesHaveIt(t *testing.T) {
 	b := newBench(t, 1)
 	d := b.enrolled()

@@ -49,10 +49,11 @@ func (s *Shipper) Expect() { s.change(func() { s.active = true }) }
 func (s *Shipper) AskedToSeal() { s.change(func() { s.asked, s.checking = true, true }) }
 
 // Seal has all records written at once and, outside the foreground, the head sealed. Status.MayStop says when that is
-// done, and the vault has all the rows. With final, the head is sealed in any case and stays so, and an upload may be left unfinished.
+// done, and the vault has shown since that it has all the rows. With final, the head is sealed in any case and stays so.
 func (s *Shipper) Seal(final bool) {
 	s.change(func() {
 		s.active, s.activeUntil, s.stopping = false, time.Time{}, s.stopping || final
+		s.confirming = true
 		s.wantsOpen = s.wantsOpen && s.foreground && !s.stopping
 		for i, g := range s.gates {
 			if g != nil {
@@ -63,13 +64,8 @@ func (s *Shipper) Seal(final bool) {
 }
 
 func (s *Shipper) mayStop() bool {
-	switch {
-	case s.state != Attached || s.flushing():
-		return false
-	case s.stopping:
-		return s.acked.sealed
-	}
-	return s.acked.whole && (s.acked.sealed || s.foreground)
+	kept := s.state == Attached && s.acked.whole && !s.confirming && !s.flushing()
+	return kept && (s.acked.sealed || s.foreground && !s.stopping)
 }
 
 func (s *Shipper) flushing() bool {

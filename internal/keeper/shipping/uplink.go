@@ -42,7 +42,9 @@ type uplink struct {
 	mustWrite bool
 	// checking has the head read again. That follows the end of each link, since a successor's connection to the hub causes one.
 	checking bool
-	enrols   bool
+	// confirming does the same for a run's end, since the vault may have been restored after its last answer.
+	confirming bool
+	enrols     bool
 	// atQuota says that the last write has found the quota used up, and afresh that the user has pruned since.
 	atQuota, afresh bool
 	// unansweredSince is zero while the vault owes no answer.
@@ -110,7 +112,8 @@ func (s *uplink) detachAt() (never time.Time) {
 }
 
 func (s *Shipper) answered(now time.Time) {
-	s.unansweredSince, s.retryAfter, s.pollAt, s.trouble, s.checking = time.Time{}, 0, now.Add(pollEvery), nil, false
+	s.unansweredSince, s.retryAfter, s.pollAt, s.trouble = time.Time{}, 0, now.Add(pollEvery), nil
+	s.checking, s.confirming = false, false
 }
 
 // fail leaves the outcome of a write open. The head shows it, so no write has to be stored or repeated.
@@ -202,7 +205,7 @@ func (s *Shipper) send(env group.Env) (f *flight, wake time.Time) {
 		switch {
 		case due(writeAt, now):
 			f = s.cut(items, env)
-		case !s.mustWrite && (s.checking || due(s.pollAt, now)):
+		case !s.mustWrite && (s.checking || s.confirming || due(s.pollAt, now)):
 			f = &flight{request: &vault.GetHead{}}
 		case s.mustWrite:
 			return nil, writeAt

@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"harborlane.example/spliced/internal/crypto/curve"
+	"harborlane.example/spliced/internal/keeper/link"
 	"harborlane.example/spliced/internal/keeper/vault"
 	"harborlane.example/spliced/internal/keeper/vault/postgres"
 	"harborlane.example/spliced/internal/keeper/vault/postgres/postgrestest"
@@ -120,6 +121,22 @@ func TestARestoreWhileNoFrontRunsDeclaresARollback(t *testing.T) {
 			require.True(t, w.Head().RolledBack)
 		})
 	}
+}
+
+func TestADumpThatIsRestoredUnderAFrontGivesNoHeadUntilItIsJudged(t *testing.T) {
+	t.Parallel()
+	server := postgrestest.Start(t)
+	store := open(t, postgres.Config{}, server)
+	w := vaulttest.Enrolled(t, vaulttest.Serve(store))
+	w.Append(1)
+	restore := server.Dump()
+	w.Append(1)
+	restore()
+	if head, err := link.Ask[vault.Head](t.Context(), w, &vault.GetHead{}); err == nil {
+		require.True(t, head.RolledBack)
+	}
+	require.NoError(t, store.Check(t.Context()))
+	require.True(t, w.Head().RolledBack)
 }
 
 func TestNoWriteIsAcknowledgedWithoutTheStandby(t *testing.T) {

@@ -3,6 +3,7 @@ package postgres
 import (
 	"context"
 	"crypto/rand"
+	"errors"
 	"maps"
 	"slices"
 	"sync"
@@ -89,6 +90,13 @@ func (w *witness) judged(count int64) {
 	w.Counts[0], w.previous = count, nil
 }
 
+// verdicts returns that value.
+func (w *witness) verdicts() int64 {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return w.Counts[0]
+}
+
 // Witnessed returns what the front should keep on its own disk for its next start.
 func (s *Store) Witnessed() Witness {
 	w, _ := s.witness.read()
@@ -106,6 +114,13 @@ func (s *Store) Check(ctx context.Context) error {
 
 // presentHistory changes at a promotion, at a recovery to a point in time, and when a dump is restored.
 const presentHistory = `concat_ws('/', (pg_control_system()).system_identifier, left(pg_walfile_name(pg_current_wal_lsn()), 8), 'vault_accounts'::regclass::oid)`
+
+// asJudged is false from the moment that a dump is restored, which ends no connection, until the next verdict. It takes the run as $2,
+// and its verdicts as $3. Every call begins by reading its account under it.
+const asJudged = `(split_part(history, '/', 3) = 'vault_accounts'::regclass::oid::text
+	and exists (select from vault_counters where run = $2 and counter = 0 and count >= $3))`
+
+var errUnjudged = errors.New("the database has been restored, and has yet to be checked")
 
 // judge declares a rollback if one is due, and otherwise vouches for the database.
 func (s *Store) judge(ctx context.Context, conn *pgx.Conn) error {

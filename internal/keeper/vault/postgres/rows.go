@@ -39,11 +39,15 @@ func (s *Store) Enrol(ctx context.Context, id curve.Point, t token.Terms, a vaul
 // Account implements vault.Store.
 func (s *Store) Account(ctx context.Context, id curve.Point) (a vault.Account, rollback vault.Rollback, err error) {
 	var account []byte
-	err = s.pool.QueryRow(ctx, `select account, rollback from vault_accounts, vault_store where id = $1`, id[:]).Scan(&account, &rollback)
-	if errors.Is(err, pgx.ErrNoRows) {
-		return a, 0, vault.ErrNoAccount
-	} else if err != nil {
+	var judged bool
+	const query = `select (select account from vault_accounts where id = $1), rollback, ` + asJudged + ` from vault_store`
+	switch err := s.pool.QueryRow(ctx, query, id[:], s.witness.Run, s.witness.verdicts()).Scan(&account, &rollback, &judged); {
+	case err != nil:
 		return a, 0, err
+	case !judged:
+		return a, 0, errUnjudged
+	case account == nil:
+		return a, 0, vault.ErrNoAccount
 	}
 	err = cbor.Unmarshal(account, &a)
 	return a, rollback, err

@@ -129,6 +129,13 @@ func (s *Server) Set(name, value string) {
 	s.Until(fmt.Sprintf("select pg_reload_conf() and current_setting('%s') = '%s'", name, value))
 }
 
+// Dump returns a function that puts the present tables back, which ends no connection.
+func (s *Server) Dump() (restore func()) {
+	file := filepath.Join(s.data, "dump")
+	s.run("pg_dump", "--dbname", URL(s), "--format=custom", "--file", file)
+	return func() { s.run("pg_restore", "--dbname", URL(s), "--clean", "--single-transaction", file) }
+}
+
 // Exec runs a statement.
 func (s *Server) Exec(statement string) { require.NoError(s.t, s.query(nil, statement)) }
 
