@@ -44,6 +44,7 @@ type Config struct {
 // Store is a vault.Store.
 type Store struct {
 	cfg     Config
+	primary *primary
 	pool    *pgxpool.Pool
 	witness *witness
 }
@@ -58,16 +59,24 @@ func Open(ctx context.Context, cfg Config) (*Store, error) {
 	c := pooled.ConnConfig
 	c.RuntimeParams["synchronous_commit"], c.RuntimeParams["client_min_messages"] = "on", "warning"
 	c.ValidateConnect, c.ConnectTimeout, c.OnNotice = pgconn.ValidateConnectTargetSessionAttrsReadWrite, connectWithin, noteWarning
-	if err := s.prepare(ctx, c); err != nil {
+	s.primary = newPrimary(c.Copy())
+	if err := s.prepare(ctx); err != nil {
 		return nil, fmt.Errorf("PostgreSQL: %w", err)
 	}
 	pooled.MaxConns, pooled.AfterConnect = defaultConnections, s.judge
+	pooled.BeforeConnect = func(ctx context.Context, c *pgx.ConnConfig) error {
+		server, err := s.primary.find(ctx)
+		if err == nil {
+			*c = *server
+		}
+		return err
+	}
 	s.pool, err = pgxpool.NewWithConfig(ctx, pooled)
 	return s, err
 }
 
-func (s *Store) prepare(ctx context.Context, config *pgx.ConnConfig) error {
-	conn, err := pgx.ConnectConfig(ctx, config)
+func (s *Store) prepare(ctx context.Context) error {
+	conn, err := s.primary.connect(ctx)
 	if err != nil {
 		return err
 	}

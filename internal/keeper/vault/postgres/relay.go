@@ -5,8 +5,6 @@ import (
 	"encoding/hex"
 	"time"
 
-	"github.com/jackc/pgx/v5"
-
 	"harborlane.example/spliced/internal/crypto/curve"
 )
 
@@ -28,7 +26,9 @@ func (s *Store) HearAsks(ctx context.Context, asked func(wallet curve.Point)) {
 }
 
 func (s *Store) listen(ctx context.Context, asked func(curve.Point)) error {
-	conn, err := pgx.ConnectConfig(ctx, s.pool.Config().ConnConfig)
+	ctx, release := s.primary.within(ctx)
+	defer release()
+	conn, err := s.primary.connect(ctx)
 	if err != nil {
 		return err
 	}

@@ -38,14 +38,17 @@ type witness struct {
 	// lost says that a counter was found to have gone back.
 	lost bool
 
-	// judging lets one connection be judged at a time, so that a loss is declared once. It guards previous.
-	judging sync.Mutex
+	// judging lets one connection be judged at a time, so that a loss is declared once. It guards the rest.
+	judging turn
 	// previous is the front's last run, until this one has first been judged.
 	previous *Witness
+	// awaited is the history for which the front has waited for the others since awaitedAt, perhaps on several connections.
+	awaited   string
+	awaitedAt time.Time
 }
 
 func newWitness(previous Witness) *witness {
-	return &witness{Witness: Witness{rand.Text(), map[int32]int64{}}, previous: &previous}
+	return &witness{Witness: Witness{rand.Text(), map[int32]int64{}}, judging: newTurn(), previous: &previous}
 }
 
 func (w *witness) take() (counter int32) {
@@ -107,13 +110,15 @@ func (s *Store) Witnessed() Witness {
 func (s *Store) Check(ctx context.Context) error {
 	err := s.pool.AcquireFunc(ctx, func(c *pgxpool.Conn) error { return s.judge(ctx, c.Conn()) })
 	if err != nil {
-		s.pool.Reset() // The server may be gone without a word, and the other fronts wait for this one's verdict.
+		// The server may be gone without a word, and the other fronts wait for this one's verdict.
+		s.primary.depose()
+		s.pool.Reset()
 	}
 	return err
 }
 
 // presentHistory changes at a promotion, at a recovery to a point in time, and when a dump is restored.
-const presentHistory = `concat_ws('/', (pg_control_system()).system_identifier, left(pg_walfile_name(pg_current_wal_lsn()), 8), 'vault_accounts'::regclass::oid)`
+const presentHistory = `concat_ws('/', (pg_control_system()).system_identifier, ` + presentTimeline + `, 'vault_accounts'::regclass::oid)`
 
 // asJudged is false from the moment that a dump is restored, which ends no connection, until the next verdict. It takes the run as $2,
 // and its verdicts as $3. Every call begins by reading its account under it.
@@ -125,8 +130,12 @@ var errUnjudged = errors.New("the database has been restored, and has yet to be 
 // judge declares a rollback if one is due, and otherwise vouches for the database.
 func (s *Store) judge(ctx context.Context, conn *pgx.Conn) error {
 	w := s.witness
-	w.judging.Lock()
-	defer w.judging.Unlock()
+	ctx, release := s.primary.within(ctx) // The pool's own context has no end.
+	defer release()
+	if err := w.judging.take(ctx); err != nil {
+		return err
+	}
+	defer w.judging.leave()
 	judged, lost := w.read()
 	starting := w.previous != nil
 	if starting {
@@ -173,6 +182,7 @@ func (s *Store) judge(ctx context.Context, conn *pgx.Conn) error {
 		w.forget(judged)
 	}
 	w.judged(count)
+	w.awaited = ""
 	return nil
 }
 
@@ -183,9 +193,13 @@ func (s *Store) awaitOthers(ctx context.Context, conn *pgx.Conn, present string)
 	if err := s.exec(ctx, conn, vouch, s.witness.Run, present); err != nil {
 		return false, err
 	}
-	for began := time.Now(); ; time.Sleep(50 * time.Millisecond) {
+	w := s.witness
+	if w.awaited != present {
+		w.awaited, w.awaitedAt = present, time.Now()
+	}
+	for ; ; time.Sleep(50 * time.Millisecond) {
 		err := conn.QueryRow(ctx, `select exists (select from vault_fronts where history <> $1)`, present).Scan(&silent)
-		if err != nil || !silent || time.Since(began) > vouchWithin {
+		if err != nil || !silent || time.Since(w.awaitedAt) > vouchWithin {
 			return silent, err
 		}
 	}

@@ -147,6 +147,16 @@ func (s *Server) Suspend(backendType string) {
 	s.t.Cleanup(func() { _ = syscall.Kill(pid, syscall.SIGCONT) })
 }
 
+// Hang stops the server and all its processes, which close no connection, until the test ends.
+func (s *Server) Hang() {
+	var pids []int
+	require.NoError(s.t, s.query(&pids, "select array_agg(pid) from pg_stat_activity"))
+	for _, pid := range append(pids, s.process.Process.Pid) {
+		_ = syscall.Kill(pid, syscall.SIGSTOP) // The query's own has ended.
+		s.t.Cleanup(func() { _ = syscall.Kill(pid, syscall.SIGCONT) })
+	}
+}
+
 // Until repeats a query until it answers true.
 func (s *Server) Until(query string) {
 	s.t.Helper()

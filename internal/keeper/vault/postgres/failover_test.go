@@ -1,0 +1,71 @@
+package postgres_test
+
+import (
+	"context"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"harborlane.example/spliced/internal/crypto/curve"
+	"harborlane.example/spliced/internal/keeper/vault/postgres"
+	"harborlane.example/spliced/internal/keeper/vault/postgres/postgrestest"
+	"harborlane.example/spliced/internal/keeper/vault/vaulttest"
+)
+
+// check is a front's, with its deadline.
+func check(t *testing.T, s *postgres.Store) error {
+	ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second)
+	defer cancel()
+	return s.Check(ctx)
+}
+
+func TestAFrontFollowsAFailoverHoweverTheOldPrimaryFails(t *testing.T) {
+	for name, fail := range map[string]func(*testing.T, *postgres.Store, *postgrestest.Server, *postgrestest.Server){
+		"it starts again": func(_ *testing.T, _ *postgres.Store, old, next *postgrestest.Server) {
+			old.Kill()
+			next.Promote()
+			old.Launch()
+		},
+		"it hangs": func(_ *testing.T, _ *postgres.Store, old, next *postgrestest.Server) {
+			old.Hang()
+			next.Promote()
+		},
+		"it loses its standby, and then hangs": func(t *testing.T, s *postgres.Store, old, next *postgrestest.Server) {
+			next.Kill()
+			for range 2 { // The second leaves a new connection that waits in its commit.
+				require.Error(t, check(t, s))
+			}
+			old.Hang()
+			next.Launch()
+			next.Promote()
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			old := postgrestest.Start(t)
+			silent := postgrestest.Start(t)
+			silent.Hang() // Waiting for it and for the old primary in turn takes longer than a check may.
+			next := old.Standby(true)
+			store := open(t, postgres.Config{}, old, silent, next)
+			w := vaulttest.Enrolled(t, vaulttest.Serve(store))
+			kept := w.Append(1)
+			var hearing sync.WaitGroup
+			asked, hear := context.WithCancel(t.Context())
+			defer hearing.Wait()
+			defer hear()
+			hearing.Go(func() { store.HearAsks(asked, func(curve.Point) { hear() }) })
+			old.Until(`select exists (select from pg_stat_activity where query like 'listen %')`)
+
+			fail(t, store, old, next)
+			require.Eventually(t, func() bool { return check(t, store) == nil }, 3*time.Minute, time.Millisecond)
+			head := w.Head()
+			require.Equal(t, kept.Position(), head.Position)
+			require.False(t, head.RolledBack)
+			w.Append(1)
+			require.Eventually(t, func() bool { return store.AskToSeal(t.Context(), w.Key) == nil && asked.Err() != nil }, 3*time.Minute, 50*time.Millisecond)
+			open(t, postgres.Config{}, old, silent, next)
+		})
+	}
+}
