@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 
+	"harborlane.example/spliced/internal/cluster/store"
 	"harborlane.example/spliced/internal/keeper/shipping"
 )
 
@@ -19,6 +20,8 @@ type Enrolment struct {
 	Formers []Tenancy `json:",omitempty"`
 	// Earlier has the ancestors of the next claim, since a vault can go back to one of those.
 	Earlier []shipping.Ancestor `json:",omitempty"`
+	// Unchecked says that the file is of format 9, which had no checksum.
+	Unchecked bool `json:"-"`
 }
 
 // Line returns the ancestors of the directory's next claim.
@@ -50,9 +53,14 @@ func (d Dir) Enrolment() (e Enrolment, _ error) {
 		// Former is the only one that format 9 kept.
 		Former *Tenancy
 	}{Enrolment: &e}
-	if err := json.Unmarshal(text, &stored); err != nil {
-		return e, fmt.Errorf("%s: %w", d.enrolmentPath(), err)
+	text, checked, err := store.ParseSmall(text)
+	if err == nil {
+		err = json.Unmarshal(text, &stored)
 	}
+	if err != nil {
+		return Enrolment{}, fmt.Errorf("%s is damaged: %w; put it back, or restore the wallet from its vault", d.enrolmentPath(), err)
+	}
+	e.Unchecked = !checked
 	if stored.Former != nil {
 		e.Formers = append(e.Formers, *stored.Former)
 	}
@@ -65,7 +73,7 @@ func (d Dir) SaveEnrolment(e Enrolment) error {
 	if err != nil {
 		return err
 	}
-	return placeFile(d.enrolmentPath(), writing(text), os.Rename)
+	return placeFile(d.enrolmentPath(), writing(store.FormatSmall(text)), os.Rename)
 }
 
 // WithVault returns the text of the settings with another vault, and all else as it is.

@@ -54,7 +54,7 @@ func (s Setup) enrol() (*node.Vault, error) {
 		e.Present = &config.Tenancy{Claim: shipping.NewClaim(rand.Reader)}
 		e.Present.Claim.Ancestors, e.Earlier = e.Earlier, nil
 	}
-	if e.Present.Vault != s.Config.Vault.Address {
+	if e.Present.Vault != s.Config.Vault.Address || e.Unchecked {
 		e.Present.Vault = s.Config.Vault.Address
 		if err := s.Dir.SaveEnrolment(e); err != nil {
 			return nil, err

@@ -29,6 +29,8 @@ const (
 	StaleStates Feature = 10
 	// FormerVaults stores every vault that has yet to hear that the wallet has left it.
 	FormerVaults Feature = 10
+	// EnrolmentChecksum gives the file with a wallet's claim a checksum.
+	EnrolmentChecksum Feature = 10
 )
 
 // The tower.

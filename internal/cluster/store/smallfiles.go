@@ -55,9 +55,20 @@ func (d *Directory) readSmall(name string) (value []byte, checked bool, err erro
 	if err != nil {
 		return nil, false, errUnreadable(name, err)
 	}
+	if value, checked, err = ParseSmall(content); err != nil {
+		return nil, false, errUnreadable(name, err)
+	}
+	return value, checked, nil
+}
+
+// FormatSmall returns the content of a small file with a line of JSON.
+func FormatSmall(value []byte) []byte { return slices.Concat(value, []byte{'\n'}, checksumLine(value)) }
+
+// ParseSmall reverses FormatSmall. checked is false for a file that has no checksum.
+func ParseSmall(content []byte) (value []byte, checked bool, _ error) {
 	value, rest, _ := bytes.Cut(content, []byte{'\n'})
 	if len(rest) > 0 && !bytes.Equal(rest, checksumLine(value)) {
-		return nil, false, errUnreadable(name, errChecksum)
+		return nil, false, errChecksum
 	}
 	return value, len(rest) > 0, nil
 }
@@ -93,7 +104,7 @@ func (d *Directory) Save(name string, value any) error {
 }
 
 func (d *Directory) writeSmall(name string, value []byte) error {
-	if err := replaceFile(d.files, d.files.PathJoin(d.path, name), slices.Concat(value, []byte{'\n'}, checksumLine(value))); err != nil {
+	if err := replaceFile(d.files, d.files.PathJoin(d.path, name), FormatSmall(value)); err != nil {
 		return err
 	}
 	d.small.remember(name, value)

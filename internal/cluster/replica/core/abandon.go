@@ -31,7 +31,7 @@ func (g *leadership) catchFailure() {
 	case p == nil:
 	case errors.Is(err, codec.ErrUnreadable):
 		g.failure = err
-	case g.replica.core.ContainPanics:
+	case g.replica.core.ContainPanics, g.replica.core.DB.Err() != nil: // An App may panic at a row that a failed read has hidden.
 		g.failure = fmt.Errorf("panic: %v\n%s", p, debug.Stack())
 	default:
 		panic(p)

@@ -1,0 +1,9 @@
+# grit-10: a bad block made a wallet with a vault panic
+
+Found by the model that tested misbehaving storage. One bit changed in the block with the control group's version. The start ended in `panic: migrating group 0`, which in an app ends the app.
+
+**Cause.** The failed read gave no row, so the group took itself for one of the oldest format. A wallet with a vault contains no panic.
+
+**Fix.** A Step's panic is not passed on once the store has failed, and the node stops with the store's error. That costs nothing.
+
+**Test.** `TestAPanicThatFollowsAFailedReadEndsInThatError`.
