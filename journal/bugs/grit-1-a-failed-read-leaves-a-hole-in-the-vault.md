@@ -12,6 +12,7 @@ Found by the model that tested misbehaving storage. One page of a wallet's store
 
 **Wallets that 0.6.0 has left with a hole.** No row says whether it has one, so every wallet of format 9 is treated as if it had. The header names the first entry of format 10. Until a pass that began there or later is whole, the wallet uploads at full speed and is not `protected`. The old pass stays meanwhile.
 The pass under way is finished first and not begun again, since finishing it is what frees the quota. A vault whose only phone was lost before the upgrade keeps its hole.
+If that has taken a group's version or part of a channel, the restore now fails as `not_found` and does not panic, and one from the seed is allowed (`TestAStateThatNoNodeCouldRunOnShowsItsHole`). Nothing shows a hole in the history.
 
 **Tests.** `TestAReadThatFailsAnywhereInAnUploadLeavesNoHole` fails each read of a start and an upload in turn. `TestAHoleThatFormat9HasLeftIsMendedBeforeTheWalletIsProtected`. Both fail without their rule.
 

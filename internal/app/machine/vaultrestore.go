@@ -12,6 +12,7 @@ import (
 	"harborlane.example/spliced/internal/bolt/keys"
 	"harborlane.example/spliced/internal/cluster/replica"
 	"harborlane.example/spliced/internal/contract/group"
+	"harborlane.example/spliced/internal/contract/migrate"
 	"harborlane.example/spliced/internal/contract/op"
 	"harborlane.example/spliced/internal/keeper/shipping"
 	"harborlane.example/spliced/internal/keeper/shipping/client"
@@ -95,12 +96,22 @@ func (v *VaultCopy) read(ctx context.Context, hold bool) error {
 	if err := v.stored.Read(ctx); err != nil {
 		return err
 	}
+	if v.stored.MayHaveHole() && showsHole(v.stored.Rows(group.Control), v.stored.Rows(group.Shard(0)), v.stored.Ring) {
+		return shipping.ErrHole
+	}
 	channels, balance := channel.StoredBalance(v.stored.Rows(group.Shard(0)), v.stored.Ring)
 	v.State = VaultState{
 		Written: v.stored.Written(), Sealed: v.stored.Sealed(), RolledBack: v.stored.RolledBack(),
 		Channels: channels, BalanceSat: int64(balance.Sat()), Bytes: v.stored.Bytes,
 	}
 	return nil
+}
+
+// showsHole reports whether rows are missing without which a node would panic. Nothing shows that others are.
+func showsHole(control, shard group.Store, ring *keys.Ring) (hole bool) {
+	defer func() { hole = recover() != nil || hole }()
+	channel.StoredBalance(shard, ring)
+	return !migrate.HasVersion(control) || !migrate.HasVersion(shard)
 }
 
 func (v *VaultCopy) awaitSeal(ctx context.Context, hold bool) (err error) {
@@ -203,6 +214,9 @@ func FenceVault(ctx context.Context, c *config.Config, secrets *config.Secrets) 
 	}
 	defer v.Close()
 	err = v.stored.Look(ctx, false)
+	if err == nil && v.stored.MayHaveHole() {
+		err = v.read(ctx, false)
+	}
 	if errors.Is(err, shipping.ErrIncomplete) { // The old device may be in the midst of its upload.
 		err = v.stored.Hold(ctx)
 	}

@@ -33,6 +33,9 @@ func before(log *slog.Logger, budget int, start group.Start) group.Start {
 	}
 }
 
+// HasVersion reports whether a group's rows say which format they have, as those of every group that has run do.
+func HasVersion(rows group.Reader) bool { return rows.Get(versionKey) != nil }
+
 func isEmpty(s group.Store) bool {
 	empty := s.Get(versionKey) == nil
 	if empty {

@@ -19,6 +19,8 @@ var (
 	ErrNoWallet   = errors.New("the vault has no wallet for this seed")
 	ErrIncomplete = errors.New("the wallet had not finished sending its state to the vault; start the old device if you have it")
 	ErrLeft       = errors.New("the wallet has left this vault, so what is stored there is out of date")
+	// ErrHole is for the caller of Read, who knows which rows a wallet must have.
+	ErrHole = errors.New("the wallet's state in the vault lacks some rows, because a read had failed on the old device; if you have that, upgrade and start it")
 	// ErrMoved says that the old device has written since the last Refresh.
 	ErrMoved = errors.New("another device is still writing this wallet's state")
 )
@@ -26,9 +28,9 @@ var (
 // ErrTaken says that a vault was not told of a wallet's leaving, since its head is another device's.
 var ErrTaken = errors.New("another device has taken over this wallet")
 
-// NoState reports whether Look has heard the vault, and found nothing to restore.
+// NoState reports whether the vault has been heard, and has nothing to restore.
 func NoState(err error) bool {
-	return errors.Is(err, ErrNoWallet) || errors.Is(err, ErrIncomplete) || errors.Is(err, ErrLeft)
+	return errors.Is(err, ErrNoWallet) || errors.Is(err, ErrIncomplete) || errors.Is(err, ErrLeft) || errors.Is(err, ErrHole)
 }
 
 // Copy is a wallet's state as a vault has it. Reading it changes nothing there.
@@ -54,6 +56,9 @@ func (c *Copy) Sealed() bool { return c.head.Flag == sealed && !c.RolledBack() }
 
 // RolledBack reports whether the vault may have lost later entries, by its own word or the old device's.
 func (c *Copy) RolledBack() bool { return c.head.rolledBack || c.head.Pass.Stale != nil }
+
+// MayHaveHole reports whether release 0.6.0 may have left rows out of the state.
+func (c *Copy) MayHaveHole() bool { return !c.head.Pass.sound() }
 
 // Written is the date of the state, by the old device's clock.
 func (c *Copy) Written() time.Time {
