@@ -80,3 +80,20 @@ func TestAChangeOfVaultEndsWhenTheStoreFails(t *testing.T) {
 	}
 	require.Contains(t, v.alice.Try("vault", "set", "none", "--accept-risk").Stderr, "checksum")
 }
+
+func TestACopyThatMeetsARollbackHasItsHubClose(t *testing.T) {
+	v := newVaulted(t, true)
+	v.awaitSeal(v.alice)
+	v.alice.Stop(syscall.SIGTERM)
+	copied := v.Machine(filepath.Join(v.Root, "copy"), v.alice.ID)
+	require.NoError(t, os.CopyFS(copied.Dir, os.DirFS(v.alice.Dir)))
+	for _, secret := range []string{"seed", "token"} {
+		require.NoError(t, os.Chmod(filepath.Join(copied.Dir, secret), 0o600))
+	}
+	v.vault.Stop()
+	v.vault.Text("declare-rollback")
+	v.vault.Start()
+	clitest.Start(copied)
+	v.Until("the hub closes", func() bool { return len(v.Mempool()) > 0 })
+	require.Equal(t, pb.ChannelStatus_CHANNEL_STATUS_FORCE_CLOSING, v.hub.Channel(v.channel).Status)
+}

@@ -43,7 +43,7 @@ The price is a close in the one case where the old phone used to go on: the new 
 | Hold each broadcast for a fresh answer of the vault | It misses what the chain client has queued, and a dead vault must not stop a close that has a deadline |
 | Have the old phone give way to the hub's word | It has superseded the new one by then, since it dials only after its first write. Nobody would have the wallet |
 
-**What remains.** A hub can withhold the backup. And two copies of one directory share a claim, so the backup does not tell them apart (`TestOpenBugACopyRevokesACloseThatARollbackHasLost`).
+**What remains.** A hub can withhold the backup. And two copies of one directory share a claim, so the backup does not tell them apart. [A copy that shows as one](#a-copy-that-meets-a-rollback) now stops by itself.
 That would take a new backup in every run of every phone, which is a write on the hub for each connection.
 
 ## An old copy's changes were overwritten too
@@ -82,3 +82,25 @@ A force-close is accepted meanwhile, and its commitment waits. `TestNoCloseIsLet
 
 **The second remains** (`TestOpenBugTheOldDeviceRevokesACloseAtTheUsersRisk`). The vault has forgotten the new phone, and neither the hub nor the chain has heard of it, so the old phone sees exactly what it would with no restore.
 Only the options in the table above could stop it. The same goes for a close at an HTLC's last call, and for a hub that is not spliced and never got the backup.
+
+## A copy that meets a rollback
+
+Each header has the imprint of the directory that wrote it. So a device that finds its own claim's head, after a rollback, under another imprint is a copy that the vault has not heard from since. Its original may have closed unseen.
+It now stops its channels as for a branch, revokes nothing, and has the hub close. `TestACopyRevokesNoCloseThatARollbackHasLost` fails without that, the corner `rollbacks` has the scene, and `TestACopyThatMeetsARollbackHasItsHubClose` plays it on the programs.
+
+It costs a close when a wallet's only directory was moved after the state to which its vault goes back.
+
+The first build also closed the channel of a wallet that was moved together with its embedded vault, which takes any copy of its files for a rollback. `TestStoredKeepers` does just that, and failed.
+So a head now says when a copy is the only reason, and that stops no channel. PostgreSQL never says so, and mainnet needs PostgreSQL.
+
+**What remains.** A snapshot of a whole disk has the original's imprint (`TestOpenBugASnapshotRevokesACloseThatARollbackHasLost`). And a rollback to the copy's very head shows nothing if it is not declared, or only as an embedded vault's move.
+
+## The withdrawal that was waiting is still sent
+
+The lead was to hold the wallet's unacknowledged broadcasts until the hub's backup names no branch. **That was not built.** Holding is easy, but nothing sound ends the hold if there is a branch:
+
+| Then | Why not |
+| --- | --- |
+| Keep it | Its coins, with their change, are locked for good, and no call cancels a withdrawal |
+| Forget it, and call it rejected | The disk stores an acknowledgement up to 100 ms after the broadcast that it releases, and the successor may have sent it too. So it can still be mined |
+| Spend its coins back to the wallet | This is sound, since the chain then decides. It needs the shard to tell the wallet of the branch, a stored hold, and a replacement that the wallet cannot build today. It is the fix left to try |

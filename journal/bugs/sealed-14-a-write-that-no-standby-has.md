@@ -14,4 +14,4 @@ Found by the model that tested the vault. A standby was named again while the ch
 
 **Tests.** `TestNoWriteIsAcknowledgedThatPostgreSQLHasNotWaitedFor`, `TestAStartRefusesARoleThatCannotSeeTheStandby`. The script's role needs the grant too (`journal/amendments/sealed-14.patch`).
 
-**Cost.** A mainnet vault's operator runs one `GRANT` before the upgrade. Under load a write can wait for the standby to flush a later commit too.
+**Cost.** A mainnet vault's operator runs one `GRANT` before the upgrade. Under load a write can wait for the standby to flush a later commit too. That has not been measured.

@@ -121,6 +121,9 @@ func (s *Shipper) judge(answer *vault.Head) (*head, error) {
 			return nil, errForgetful
 		}
 		s.doubt()
+		// The claim cannot tell the hub of a copy's original, which may have closed unseen.
+		lost := found == ancestor || !answer.Moved
+		s.news.Copied = s.news.Copied || lost && h.Claim == claim.ID && h.Lineage.Imprint != s.cfg.Imprint
 	}
 	if found == ancestor { // The entries no longer lead up to the journal, so all rows must be sent again.
 		h.header, s.acked = header{Pass: h.refill()}, acknowledged{}

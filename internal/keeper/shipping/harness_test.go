@@ -115,8 +115,9 @@ type device struct {
 	heard  []recovery.VaultNews
 	// handle, if set, is shown each request that is not refused.
 	handle func(group.Env, any)
-	// leaves is for Config.Leave.
-	leaves bool
+	// leaves and imprint are for its Config.
+	leaves  bool
+	imprint uint64
 	// badRead is the number of the one among its reads that fails.
 	reads, badRead int
 }
@@ -146,7 +147,7 @@ func (b *bench) enrolled() *device {
 }
 
 func (d *device) newShipper() {
-	d.Shipper = New(Config{Ring: d.ring, Claim: d.claim, Token: d.vault.Token, Leave: d.leaves, Call: func(request any, done func(*vault.Head, error)) {
+	d.Shipper = New(Config{Ring: d.ring, Claim: d.claim, Token: d.vault.Token, Leave: d.leaves, Imprint: d.imprint, Call: func(request any, done func(*vault.Head, error)) {
 		d.calls = append(d.calls, pendingCall{request, done})
 	}})
 }

@@ -139,3 +139,19 @@ func TestNothingIsOverwrittenThatAnOldCopyWasConfirmedAfterARollback(t *testing.
 		require.Contains(t, rowsOf(b.mustRead().Rows(shard)), "change")
 	}
 }
+
+func TestOnlyACopyThatTheVaultHasNotHeardFromIsToldOfItsOriginal(t *testing.T) {
+	b := newBench(t, 1)
+	d := b.enrolled()
+	rollBack := func() (copied bool) {
+		b.vault.Restore(b.vault.Backup(), true)
+		d.heard = nil
+		d.restart()
+		d.rest()
+		return d.heard[0].Copied
+	}
+	require.False(t, rollBack())
+	d.imprint++
+	require.True(t, rollBack())
+	require.False(t, rollBack())
+}

@@ -156,3 +156,12 @@ func (l *Local) PutMark(_ context.Context, id curve.Point, machine uint32, data 
 func (l *Local) DeclareRollback(context.Context) error {
 	return l.apply(map[string]any{rollbackKey: NewRollback()})
 }
+
+// DeclareMove is DeclareRollback for rows that are a copy, and may be whole.
+func (l *Local) DeclareMove() error {
+	var last Rollback
+	if _, err := l.get(rollbackKey, &last); err != nil {
+		return err
+	}
+	return l.apply(map[string]any{rollbackKey: last.AfterMove()})
+}

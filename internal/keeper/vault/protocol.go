@@ -70,6 +70,8 @@ type Head struct {
 	// Bytes is what the kept entries count toward the Quota.
 	Bytes int64 `cbor:"7,keyasint"`
 	Quota int64 `cbor:"8,keyasint"`
+	// Moved goes with RolledBack, if the only reason is that the files of an embedded store have been copied.
+	Moved bool `cbor:"9,keyasint,omitzero"`
 }
 
 // Enrol opens the caller's account, unless it has one, and is answered with its Head.

@@ -102,6 +102,7 @@ func (s *Service) enrol(ctx context.Context, id curve.Point, r *Enrol) (*account
 func (s *Service) head(a *account) *Head {
 	head := a.Head
 	head.RolledBack, head.Quota = head.Number > 0 && a.Rollback != a.rollback, s.Quota.Bytes
+	head.Moved = head.RolledBack && onlyMoves(a.Rollback, a.rollback)
 	return &head
 }
 

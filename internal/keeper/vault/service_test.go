@@ -152,6 +152,17 @@ func aClaimIsKeptOutNeitherByWritesNorByTheQuota(t *testing.T, s *vault.Service)
 	refused(w, link.OverQuota, next(false, true))
 }
 
+func TestAMoveHidesNoOtherRollback(t *testing.T) {
+	v := vaulttest.New(time.Now)
+	store, w := v.Store.(*vault.Local), vaulttest.Enrolled(t, &v.Service)
+	w.Append(1)
+	require.NoError(t, store.DeclareMove())
+	require.True(t, w.Head().RolledBack && w.Head().Moved)
+	require.NoError(t, store.DeclareRollback(t.Context()))
+	require.NoError(t, store.DeclareMove())
+	require.True(t, w.Head().RolledBack && !w.Head().Moved)
+}
+
 func aRepeatChangesNothing(t *testing.T, s *vault.Service) {
 	w := vaulttest.Enrolled(t, s)
 	first := w.Append(10)

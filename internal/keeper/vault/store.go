@@ -14,7 +14,7 @@ import (
 type Account struct {
 	// Token is the name of the one with which it enrolled.
 	Token string `cbor:"1,keyasint"`
-	// Head is stored without RolledBack and Quota.
+	// Head is stored without RolledBack, Moved and Quota.
 	Head Head `cbor:"2,keyasint"`
 	// Rollback is the store's when the head was written.
 	Rollback Rollback `cbor:"3,keyasint"`
@@ -31,6 +31,15 @@ type Rollback int64
 
 // NewRollback returns one that no store has had.
 func NewRollback() Rollback { return Rollback(rand.Int64()) }
+
+// moveBits are those of a Rollback that a move changes.
+const moveBits = 24
+
+// AfterMove returns the one that follows r in a store that is a copy, and shows no loss.
+func (r Rollback) AfterMove() Rollback { return r ^ Rollback(1+rand.Int64N(1<<moveBits-1)) }
+
+// onlyMoves reports whether nothing but AfterMove lies between two.
+func onlyMoves(from, to Rollback) bool { return (from^to)>>moveBits == 0 }
 
 // Change replaces an Account, if its head is still Was.
 type Change struct {

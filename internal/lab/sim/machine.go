@@ -58,7 +58,9 @@ type machine struct {
 	// claim is a phone's at its vault. One that is superseded is no longer among its node's machines, and one that is retired never runs again.
 	claim               shipping.Claim
 	superseded, retired bool
-	supersededAt        time.Duration
+	// copyMark is not zero on a copy of a phone's directory that shows as one.
+	copyMark     uint64
+	supersededAt time.Duration
 	// vaultless keeps this device alone from the vault.
 	vaultless bool
 }

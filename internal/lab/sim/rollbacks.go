@@ -82,6 +82,11 @@ func (u *user) wakeACopy() {
 	u.count("copies as old as a rollback")
 	original := u.machines[0]
 	backup, copied := u.keeper.Backup(), original.twin(original.copyDisk())
+	declared := u.oneIn(2)
+	if declared && u.oneIn(2) {
+		u.count("copies that show as such")
+		copied.copyMark, u.mayClose = 1, true
+	}
 	original.crash()
 	u.use(original)
 	for range u.rand.IntN(60) { // The copy then takes a while to make as many records.
@@ -90,7 +95,7 @@ func (u *user) wakeACopy() {
 	}
 	u.sleep(u.blocks(1))
 	u.leave(original)
-	u.putBackVault(backup, u.oneIn(2))
+	u.putBackVault(backup, declared)
 	u.mayClose = true
 	u.takeTurns(original, copied)
 }

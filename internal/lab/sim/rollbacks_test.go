@@ -75,16 +75,27 @@ func TestTheOldDeviceRevokesNoCloseThatARollbackHasLost(t *testing.T) {
 	}
 }
 
-func TestOpenBugACopyRevokesACloseThatARollbackHasLost(t *testing.T) {
-	t.Parallel()
-	broken := playRollback(t, func(u *user) {
+// payOnACopy has the vault go back to the day of a copy, after the original has closed unseen.
+func payOnACopy(t *testing.T, copyMark uint64) (broken error) {
+	return playRollback(t, func(u *user) {
 		original := u.machines[0]
 		backup, copied := u.keeper.Backup(), original.twin(original.copyDisk())
+		copied.copyMark = copyMark
 		u.closeAndLeave(t, original)
 		u.putBackVault(backup, true)
 		u.pickUp(copied)
 		u.pay()
 	})
+}
+
+func TestACopyRevokesNoCloseThatARollbackHasLost(t *testing.T) {
+	t.Parallel()
+	require.NoError(t, payOnACopy(t, 1))
+}
+
+func TestOpenBugASnapshotRevokesACloseThatARollbackHasLost(t *testing.T) {
+	t.Parallel()
+	broken := payOnACopy(t, 0)
 	if broken != nil {
 		require.ErrorContains(t, broken, "which one of its devices has let out")
 	}

@@ -74,7 +74,7 @@ func (l *life) vaulted(start group.Start) group.Start {
 	}
 	if l.shipper == nil {
 		l.shipper = shipping.New(shipping.Config{
-			Ring: l.ring, Claim: l.claim, Token: l.keeper.Token, Imprint: l.verdict.Imprint, Call: l.callVault, Log: slog.New(logger{l}),
+			Ring: l.ring, Claim: l.claim, Token: l.keeper.Token, Imprint: l.verdict.Imprint + l.copyMark, Call: l.callVault, Log: slog.New(logger{l}),
 		})
 	}
 	return l.shipper.Wrap(start)

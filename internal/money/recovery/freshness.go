@@ -58,6 +58,8 @@ type VaultNews struct {
 	// Restored says that the rows have come from the vault. Forgetful says that it has lost entries, and with them perhaps
 	// the claim of another device. Each is said once.
 	Restored, Forgetful bool
-	// Acknowledged goes with Forgetful. It has the commitments whose broadcast the vault had acknowledged before its loss.
+	// Copied goes with Forgetful, if the vault has gone back to before this directory was copied. Its original may have gone on since.
+	Copied bool
+	// Acknowledged does too. It has the commitments whose broadcast the vault had acknowledged before its loss.
 	Acknowledged []chainhash.Hash
 }

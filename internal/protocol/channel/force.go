@@ -257,11 +257,11 @@ func (c *Channel) Unconfirm() {
 	}
 }
 
-// YieldToBranch stops a channel that another device has had, since that may hold a frozen commitment which this one would revoke.
+// YieldToBranch stops a channel that another device may have had, since that may hold a frozen commitment which this one would revoke.
 func (c *Channel) YieldToBranch() {
 	if c.offChain() && !c.spent() {
 		c.Guard.Contradict()
-		c.fail("the vault has lost a restore of this wallet, and the other device has had this channel: waiting for the peer to close")
+		c.fail("the vault has lost entries, and with them another device's use of this channel: waiting for the peer to close")
 	}
 }
 

@@ -57,6 +57,9 @@ func (s *Host) heedVault() {
 			if news.Forgetful {
 				e.Recall(news.Acknowledged)
 			}
+			if news.Copied {
+				e.YieldToBranch()
+			}
 		}
 	}
 }

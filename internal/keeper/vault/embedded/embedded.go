@@ -59,11 +59,16 @@ func (s *Store) judge(witnessed uint64, log *slog.Logger) error {
 	if err != nil {
 		return err
 	}
-	if last != nil && s.run.Imprint != s.disk.Imprint() || s.run.Checks < witnessed || s.disk.Loss != store.Whole {
-		log.Warn("the store is a copy or has gone back, so a rollback is declared")
-		if err := s.DeclareRollback(context.Background()); err != nil {
-			return err
-		}
+	switch {
+	case s.run.Checks < witnessed || s.disk.Loss != store.Whole:
+		log.Warn("the store has gone back, so a rollback is declared")
+		err = s.DeclareRollback(context.Background())
+	case last != nil && s.run.Imprint != s.disk.Imprint():
+		log.Warn("the store is a copy, so a rollback is declared")
+		err = s.DeclareMove()
+	}
+	if err != nil {
+		return err
 	}
 	s.run = run{s.disk.Imprint(), max(s.run.Checks, witnessed)}
 	return s.Check(context.Background())
