@@ -44,7 +44,7 @@ type channel struct {
 	PaidUntil int64 `cbor:"8,keyasint"`
 	// Gift is the last that the sponsor has made.
 	Gift gift `cbor:"9,keyasint,omitzero"`
-	// Since is that of the progress at its enrolment.
+	// Since is the lowest that the progress has had since its enrolment.
 	Since int32 `cbor:"10,keyasint,omitzero"`
 
 	id curve.Point
@@ -82,6 +82,7 @@ func (t *Tower) Update(caller curve.Point, u *Update) (*Report, error) {
 	if err := c.pace(t.Now()); err != nil {
 		return nil, err
 	}
+	c.Since = min(c.Since, t.progress.Since) // The tower may have adopted a Past.
 	report := &Report{Height: t.height(), Since: c.Since, TakesCoins: true}
 	switch {
 	case u.Revoked.Extends(&c.Revoked):

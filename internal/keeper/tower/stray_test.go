@@ -46,9 +46,11 @@ func TestStraysGoForAgeOrForRoomAndLaterChannelsAreTold(t *testing.T) {
 	require.Equal(t, early, b.update(towertest.New(1), 1).Since)
 }
 
-func TestATowerThatKeptNoStraysReadsThePastBlocksOnce(t *testing.T) {
-	b := newBare(t, token.Terms{Uses: 1})
-	b.mineAfter(50)
+func TestATowerThatKeptNoStraysGoesOnFromItsBlockAndAdoptsThePast(t *testing.T) {
+	b, known, late := newBare(t, token.Terms{Uses: 2}), towertest.New(1), towertest.New(2)
+	b.update(known, 10)
+	seen, missed := known.Commitment(3, known.Delayed(3, 20_000)), late.Commitment(3, late.Delayed(3, 30_000))
+	b.mineAfter(50, seen)
 	var progress map[int]any
 	require.NoError(t, cbor.Unmarshal(b.rows.Get([]byte("p")), &progress))
 	delete(progress, 4)
@@ -56,11 +58,20 @@ func TestATowerThatKeptNoStraysReadsThePastBlocksOnce(t *testing.T) {
 	require.NoError(t, err)
 	b.rows.Put([]byte("p"), old)
 
-	b.Tower = tower.Open(b.Config, chain.Cursor{Height: 20})
-	require.EqualValues(t, 20, b.At().Height)
-	b.mineAfter(1)
-	b.Tower = tower.Open(b.Config, chain.Cursor{Height: 10})
-	require.EqualValues(t, 21, b.At().Height)
+	b.Tower = tower.Open(b.Config, chain.Cursor{Height: 200})
+	require.EqualValues(t, 150, b.At().Height)
+	require.EqualValues(t, 151, b.update(late, 10).Since)
+	past := tower.NewPast(20)
+	past.Connect(chain.NewBlock(30, &wire.MsgBlock{Transactions: []*wire.MsgTx{missed}}))
+	require.False(t, b.Adopt(past))
+	past.Connect(chain.NewBlock(150, &wire.MsgBlock{Transactions: []*wire.MsgTx{seen}}))
+	require.True(t, b.Adopt(past))
+
+	b.Tower = tower.Open(b.Config, b.At())
+	require.False(t, b.LacksPast())
+	require.Equal(t, append(outputsOf(missed, 0), outputsOf(seen, 0)...), b.due())
+	require.Len(t, b.events, 2, "one breach each")
+	require.EqualValues(t, 20, b.update(late, 10).Since)
 }
 
 func TestAChannelIsDroppedOnlyAfterAYearByBothTheBlocksAndTheClock(t *testing.T) {

@@ -131,18 +131,21 @@ func (t *Tower) undo(from int32) {
 }
 
 func (t *Tower) examine(tx *chain.Tx, number bolt3.Obscured, height int32) {
-	ids, in := t.matching(number), tx.TxIn[0]
-	s := &suspect{
-		Tx: chain.Receipt{Height: height, ID: tx.ID}, Number: number, Funding: in.PreviousOutPoint,
-		Stray: len(ids) == 0, Shown: ScriptMark(bolt3.WitnessScript(in.Witness)),
-	}
+	in := tx.TxIn[0]
+	s := &suspect{Tx: chain.Receipt{Height: height, ID: tx.ID}, Number: number, Funding: in.PreviousOutPoint, Shown: ScriptMark(bolt3.WitnessScript(in.Witness))}
 	for i := range tx.TxOut {
 		s.watch(tx, i, height)
 	}
+	t.add(s)
+}
+
+// add leaves the suspects unsorted.
+func (t *Tower) add(s *suspect) {
+	ids := t.matching(s.Number)
 	for _, id := range ids {
 		t.link(s, t.channel(id))
 	}
-	t.suspects = append(t.suspects, s)
+	s.Stray, t.suspects = len(ids) == 0, append(t.suspects, s)
 	t.save(s)
 }
 

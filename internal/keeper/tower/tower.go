@@ -40,6 +40,8 @@ type progress struct {
 	PruneFrom []byte `cbor:"2,keyasint"`
 	// Since is the height from which every commitment has been kept, whoever's it is. It is zero in a store of 0.6.0, which kept no strays.
 	Since int32 `cbor:"4,keyasint,omitzero"`
+	// HasPast is set by Adopt.
+	HasPast bool `cbor:"5,keyasint,omitzero"`
 }
 
 // keptHashes is deeper than any reorg that Bitcoin has had.
@@ -58,16 +60,10 @@ func (p *progress) moveTo(b *chain.Block) (follows bool) {
 	return true
 }
 
-// LookBack is how many past blocks a new Tower should read. A commitment in them may yet be punished for a phone that enrols.
-const LookBack = 2016
-
-// Open returns the Tower that the rows hold. One that is new, or has kept no strays, reads the blocks that follow after.
-func Open(cfg Config, after chain.Cursor) *Tower {
-	t := &Tower{Config: cfg, progress: progress{At: after}, curve: curve.NewBatch()}
+// Open returns the Tower that the rows hold. A new one reads the blocks after tip.
+func Open(cfg Config, tip chain.Cursor) *Tower {
+	t := &Tower{Config: cfg, progress: progress{At: tip}, curve: curve.NewBatch()}
 	if t.load([]byte{progressRow}, &t.progress); t.progress.Since == 0 {
-		if t.height() > after.Height {
-			t.progress = progress{At: after}
-		}
 		t.progress.Since = t.height() + 1
 		t.saveProgress()
 	}

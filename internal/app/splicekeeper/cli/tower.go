@@ -79,13 +79,8 @@ func (f *towerFlags) serve(ctx context.Context, r *running) (err error) {
 		return err
 	}
 	defer source.Close()
-	tip := source.Tip().Height
-	first, err := source.(*chain.Client).FirstServed(ctx, max(1, tip+1-tower.LookBack), tip+1)
-	if err != nil {
-		return fmt.Errorf("asking the Bitcoin node for its blocks: %w", err)
-	}
 	s, err := towerservice.Open(towerservice.Config{
-		FS: vfs.Default, Dir: filepath.Join(r.dir, embeddedDir), Chain: source, First: first, Tokens: r.tokens, Raise: r.raiseTowerEvent, Log: r.log,
+		FS: vfs.Default, Dir: filepath.Join(r.dir, embeddedDir), Chain: source, Tokens: r.tokens, Raise: r.raiseTowerEvent, Log: r.log,
 	})
 	if err != nil {
 		return err
@@ -101,10 +96,30 @@ func (f *towerFlags) serve(ctx context.Context, r *running) (err error) {
 	ctx, stop := context.WithCancel(ctx)
 	var following sync.WaitGroup
 	following.Go(func() { s.Follow(ctx) })
+	following.Go(func() { r.readPast(ctx, s, settings) })
 	r.server(tower.Protocol, s).Serve(ctx, r.listener)
 	stop()
 	following.Wait()
 	return nil
+}
+
+// readPast tries until it has succeeded, in this run or an earlier one.
+func (r *running) readPast(ctx context.Context, s *towerservice.Service, settings *config.Config) {
+	const retryAfter = 5 * time.Second
+	for s.LacksPast() && ctx.Err() == nil {
+		source, err := machine.DialChain(ctx, settings, r.log)
+		if err == nil {
+			err = s.ReadPast(ctx, source.(*chain.Client))
+			source.Close()
+		}
+		if err != nil && ctx.Err() == nil {
+			r.log.Warn("the past blocks will be read again", "error", err)
+			select {
+			case <-ctx.Done():
+			case <-time.After(retryAfter):
+			}
+		}
+	}
 }
 
 func (r *running) raiseTowerEvent(event any) {

@@ -38,8 +38,6 @@ type Config struct {
 	Dir    string
 	Chain  chain.Source
 	Tokens token.Issuer
-	// First is the block from which a new tower reads. Zero means the next.
-	First int32
 	// Raise is given each of the tower's events once that is durable. It must not block.
 	Raise func(event any)
 	Log   *slog.Logger
@@ -57,7 +55,7 @@ type Service struct {
 	events []any
 }
 
-// Open makes the directory if need be.
+// Open makes the directory if need be. A new tower reads the blocks after the present tip.
 func Open(cfg Config) (*Service, error) {
 	disk, err := store.OpenStandalone(cfg.FS, cfg.Dir, &pebble.Options{CacheSize: cacheSize}, store.Whole)
 	if errors.Is(err, store.ErrLostWrites) {
@@ -67,12 +65,8 @@ func Open(cfg Config) (*Service, error) {
 	}
 	s := &Service{cfg: cfg, disk: disk}
 	raise := func(event any) { s.events = append(s.events, event) }
-	after := cfg.Chain.Tip()
-	if cfg.First > 0 && cfg.First <= after.Height {
-		after = chain.Cursor{Height: cfg.First - 1}
-	}
 	s.step(func() {
-		s.tower = tower.Open(tower.Config{Rows: &s.rows, Tokens: cfg.Tokens, Now: time.Now, Raise: raise}, after)
+		s.tower = tower.Open(tower.Config{Rows: &s.rows, Tokens: cfg.Tokens, Now: time.Now, Raise: raise}, cfg.Chain.Tip())
 	})
 	return s, nil
 }
