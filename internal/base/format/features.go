@@ -59,6 +59,8 @@ const (
 	AwaitedChannels Feature = 10
 	// AwaitedRetries is op.BindKey.NoHistory, op.Recover.RetriesEnded, and a review's record of that.
 	AwaitedRetries Feature = 10
+	// LostSignatures is recovery.Guard.LostThrough.
+	LostSignatures Feature = 10
 )
 
 // Links and leads.

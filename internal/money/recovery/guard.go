@@ -35,6 +35,8 @@ type Guard struct {
 	// OverlapEpoch is that of the sign of a restore for which they are counted.
 	Overlap      uint8  `cbor:"20,keyasint,omitzero"`
 	OverlapEpoch uint64 `cbor:"21,keyasint,omitzero"`
+	// LostThrough, if set, is the number of the last of the peer's commitments that such a state may have signed.
+	LostThrough uint64 `cbor:"24,keyasint,omitzero"`
 	// Unconfirmed says that only a vault vouches for the state, or no longer does. Until the peer agrees, the commitment is as if Suspect.
 	Unconfirmed bool `cbor:"22,keyasint,omitzero"`
 	// Unwitnessed says that the peer may lack the backup which tells an earlier device of this one's restore. A vault that
@@ -86,7 +88,14 @@ func (g *Guard) Load(t *Trust) {
 // have revoked a Window of commitments more, or may be about to. A dishonest peer would then sign those numbers again.
 func (g *Guard) CountOverlap() {
 	if g.trust.Vaulted && g.Restored() && g.OverlapEpoch != g.trust.Epoch() {
-		g.Overlap, g.OverlapEpoch = Window, g.trust.Epoch()
+		g.Overlap, g.OverlapEpoch, g.LostThrough = Window, g.trust.Epoch(), 0
+	}
+}
+
+// CountLost takes the number of the last commitment that we have signed for the peer. That device may have signed a Window more.
+func (g *Guard) CountLost(signed uint64) {
+	if g.Overlap > 0 && g.LostThrough == 0 {
+		g.LostThrough = signed + Window
 	}
 }
 

@@ -32,7 +32,7 @@ func (c *Channel) passOn(list []*commitments.HTLC) {
 	}
 	stake, spare := p.Admitted(), c.commits.PeerSpare(earlier, p.Market)
 	admit := func(h *commitments.HTLC) bool {
-		if c.Closing.Sealed() || c.fundingReorged() || c.closedUnseen() || c.LacksWindow(h) || c.refundsEarly(h) || c.rates.Unenforceable(h) || h.Amount > spare {
+		if c.Closing.Sealed() || c.fundingReorged() || c.peerMayHoldLost() || c.closedUnseen() || c.LacksWindow(h) || c.refundsEarly(h) || c.rates.Unenforceable(h) || h.Amount > spare {
 			return false
 		}
 		// What is taken after a vain wait for an estimate is taken on trust.

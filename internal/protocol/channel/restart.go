@@ -8,6 +8,7 @@ func Restart(c *Channel, mempoolChecked bool) {
 	c.Guard.Load(c.env.Trust)
 	if c.offChain() {
 		c.Guard.CountOverlap()
+		c.countLost()
 	}
 	c.forgetSession()
 	c.noteDoubts()

@@ -109,7 +109,7 @@ func (s *session) sendUpdates() (until time.Time) {
 		return group.Sooner(until, at)
 	}
 	switch {
-	case !lingers.IsZero() || c.commits.AwaitsRevocation() || !c.commits.CanSign() && !s.movesToTowerKeys():
+	case !lingers.IsZero() || c.commits.AwaitsRevocation() || !c.commits.CanSign() && !s.movesToTowerKeys() && !c.outrunsLost():
 	case !c.stranger.reserve(c):
 	case c.env.Signing.Admits(c.signingWork()):
 		s.signNext()
