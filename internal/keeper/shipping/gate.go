@@ -70,6 +70,9 @@ func (g *gate) After(run func()) { g.Emit(nil, run) }
 
 func (g *gate) Emit(about any, run func()) {
 	e := classify(about)
+	if g.fenced && e.class == ahead {
+		e.class = binding
+	}
 	if e.run = run; e.class == free {
 		g.Env.After(run)
 	} else {
@@ -77,7 +80,7 @@ func (g *gate) Emit(about any, run func()) {
 	}
 }
 
-// Fence has the messages from here on wait for a fresh write, which proves that no other device has the wallet.
+// Fence has the messages from here on, and this Step's events, wait for a fresh write. That also proves that no other device has the wallet.
 func (g *gate) Fence() {
 	g.fenced, g.emitted = true, append(g.emitted, effect{toPeer: true, run: func() {}})
 }

@@ -128,6 +128,19 @@ func TestANewLinkWaitsForAFreshWrite(t *testing.T) {
 	require.True(t, *left)
 }
 
+func TestAFencedStepReportsNoPaymentAheadOfTheVault(t *testing.T) {
+	d, left := newBench(t, 1).enrolled(), false
+	d.open()
+	d.groups[shard].Submit(func(env group.Env) {
+		env.Fence()
+		env.Emit(&op.Invoice{Status: op.InvoicePaid}, func() { left = true })
+	})
+	d.Run()
+	require.False(t, left)
+	d.serve()
+	require.True(t, left)
+}
+
 func TestAReadWaitsOnlyForBindingChanges(t *testing.T) {
 	d := newBench(t, 1).enrolled()
 	d.open()

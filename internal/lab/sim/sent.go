@@ -52,6 +52,7 @@ func (k *link) checkSent(message lnwire.Message) {
 	e.noteCoins(message)
 	e.checkStaleMessage(message)
 	k.checkMessageInVault(e, message)
+	k.checkResumable(e, message)
 	if message.Type() == lnwire.TypeRevokeAndAck {
 		k.told[e] = word{revokedSince: true}
 	}

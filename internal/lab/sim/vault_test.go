@@ -15,7 +15,7 @@ func TestPhonesWithVaultsKeepThePromises(t *testing.T) {
 	playCorners(t, map[string][]string{"vaults": {
 		"restores from a sealed head", "restores from an open head", "sealed restores with a splice pending", "old devices that ran on",
 		"devices superseded", "vaults refilled", "phones attached again", "effects ahead of the vault",
-		"input signatures held against the vault", "commitments held against the vault", "answers held against the vault",
+		"input signatures held against the vault", "commitments held against the vault", "answers held against the vault", "settled holds held against the vault",
 	}})
 }
 
