@@ -228,3 +228,26 @@ func TestAnOfferCannotExpireLaterThanItsEncodingReaches(t *testing.T) {
 	refusal := a.ask(n, &op.CreateOffer{Key: "k", Expires: time.Date(9999, 12, 31, 0, 0, 0, 0, time.UTC)})
 	require.Equal(t, "expires_at", refusal.(*op.Error).Field)
 }
+
+func TestOneRequestForAnOfferIsPaidOnce(t *testing.T) {
+	a := newArrival(t, waking, rig.Options{})
+	n := a.payer.Node
+	a.setPolicy(n, paysTheFee)
+	other, _ := a.newcomer()
+	a.setPolicy(other, paysTheFee)
+	_, offer := a.createOffer(other, op.CreateOffer{Key: "k"})
+	for _, amount := range []ln.Msat{firstAmount, 1_000_000, largeAmount} { // by a new channel, over it, and by a splice
+		_, request := a.toWallet(other, offer, amount, "")
+		fetch := func() *bolt12.Invoice {
+			a.Advance(time.Second)
+			inv, err := bolt12.DecodeInvoice(a.ask(other, request).(*op.OfferAnswer).Invoice)
+			require.NoError(t, err)
+			return inv
+		}
+		unpaid, inv := fetch(), fetch()
+		require.NotEqual(t, unpaid.Hash, inv.Hash)
+		require.Equal(t, op.PaymentSucceeded, a.payOffered(n, inv))
+		require.Equal(t, &op.OfferAnswer{Refusal: op.RequestPaid}, a.ask(other, request))
+		require.Equal(t, op.PaymentFailed, a.payOffered(a.phone.Node, unpaid))
+	}
+}

@@ -189,6 +189,9 @@ func (n *Node) askIssuer(ctx context.Context, request *bolt12.Request) (*messeng
 func invoiceInReply(reply *messenger.Reply, request *bolt12.Request, most ln.Msat) (*bolt12.Invoice, error) {
 	if reply.Type == onion.InvoiceError {
 		refusal, _ := bolt12.DecodeRefusal(reply.Body) // One that cannot be read is a refusal all the same.
+		if refusal.Message == op.RequestPaid {
+			return nil, op.Errorf(op.OutcomeUnknown, "the offer's issuer says that this key has paid it, in records that the node has lost")
+		}
 		return nil, op.Errorf(op.Rejected, "the offer's issuer refused: %.200q", destination.SafeText(refusal.Message))
 	}
 	inv, err := bolt12.DecodeInvoice(reply.Body)

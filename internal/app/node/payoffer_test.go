@@ -228,3 +228,11 @@ func TestAnOldHubIsGivenNoBlindedPath(t *testing.T) {
 	require.NoError(t, n.addPaths(t.Context(), pay, paths))
 	require.Equal(t, hub.Trampoline, pay.Outlets[0].Price)
 }
+
+func TestAnOfferThatItsIssuerCallsPaidDoesNotReadAsFailed(t *testing.T) {
+	onStage(t, func(s *stage) {
+		shop := newIssuer(s)
+		shop.refusal = op.RequestPaid
+		require.True(s.t, hasCode(errOf(shop.pay(s.machine(), PayOffer{Key: "k"})), op.OutcomeUnknown))
+	})
+}

@@ -58,6 +58,9 @@ type OfferAnswer struct {
 	Refusal string `cbor:"2,keyasint,omitzero"`
 }
 
+// RequestPaid is the Refusal of a request that has been answered and paid before. Payers know it by these very words.
+const RequestPaid = "an invoice for this request has been paid already"
+
 // PostMessage has a hub pass an onion message to a wallet, and wake that if need be. It answers with Done.
 type PostMessage struct {
 	Peer ln.NodeID `cbor:"1,keyasint"`

@@ -213,6 +213,9 @@ func (reg *Registry) withdraw(inv *invoice, status op.InvoiceStatus) {
 // setStatus stores an invoice, and keeps it in the index of expiries for as long as it is open.
 func (reg *Registry) setStatus(inv *invoice, status op.InvoiceStatus) {
 	traceless := inv.leavesNoTrace(status)
+	if inv.unlisted() && !traceless {
+		reg.keepTag(inv)
+	}
 	reg.storeStatus(inv, status)
 	switch {
 	case !traceless:

@@ -21,6 +21,8 @@ func (*taggedKeysend) toInvoices() {}
 
 func (l *taggedKeysend) tag() []byte { return l.Part.Keysend[:len(ln.KeysendTag{})] }
 
+func tagKey(tag []byte) []byte { return append([]byte(keyspace.KeysendTags), tag...) }
+
 // keptOfHash is how many bytes of that hash are stored.
 const keptOfHash = 8
 
@@ -30,7 +32,7 @@ func (reg *Registry) isTaggedKeysend(p *part, terms partTerms) bool {
 }
 
 func (reg *Registry) checkTag(l *taggedKeysend) {
-	p, key := l.Part, append([]byte(keyspace.KeysendTags), l.tag()...)
+	p, key := l.Part, tagKey(l.tag())
 	p.Height = uint32(reg.shard.Height())
 	to, hash := reg.shard.ShardOf(p.Hash[:]), bytes.Clone(p.Hash[:keptOfHash])
 	switch first := reg.env.Get(key); {

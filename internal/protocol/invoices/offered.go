@@ -1,6 +1,7 @@
 package invoices
 
 import (
+	"bytes"
 	"encoding/binary"
 	"encoding/hex"
 	"strings"
@@ -14,10 +15,15 @@ import (
 
 // An invoice for an offer has no row until a payment comes. Its terms are the path_id of its blinded path, which only we can
 // decrypt, and its preimage is a MAC of them. So terms that we did not write lead to no hash that we have given out.
+//
+// A restored payer repeats its request, and would pay a second invoice. So the preimage begins with a tag of the request, as a
+// keysend's does, and only one hash with that tag is paid.
 
 // Offered is the terms of such an invoice.
 type Offered struct {
-	Offer      op.OfferID
+	Offer op.OfferID
+	// Request is the same for each repeat of one request, and for no other.
+	Request    []byte
 	Amount     ln.Msat
 	Expires    time.Time
 	FinalDelta uint16
@@ -27,8 +33,9 @@ type Offered struct {
 
 // offeredHead is the start of a path_id, and the note is the rest. An invoice that is out must be readable after an upgrade.
 type offeredHead struct {
-	Offer      op.OfferID
-	Salt       [16]byte
+	Offer op.OfferID
+	// Tag was random in format 9, and no part of the preimage.
+	Tag        [16]byte
 	Amount     ln.Msat
 	Expires    int64
 	FinalDelta uint16
@@ -43,17 +50,29 @@ const (
 	adoptedFor = 5 * time.Minute
 )
 
-// Seal returns the path_id and the hash of a new invoice, and stores nothing.
+// Seal returns the path_id and the hash of a new invoice, and stores nothing. It returns no path_id if the request has been paid.
 func (reg *Registry) Seal(terms Offered) (pathID []byte, hash ln.Hash) {
 	head := offeredHead{Offer: terms.Offer, Amount: terms.Amount, Expires: terms.Expires.Unix(), FinalDelta: terms.FinalDelta}
-	_, _ = reg.env.Rand().Read(head.Salt[:])                // it cannot fail
+	tag := reg.shard.Ring.Secret("offer request", terms.Offer[:], terms.Request)
+	if copy(head.Tag[:], tag[:]); reg.env.Get(tagKey(head.Tag[:])) != nil {
+		return nil, hash
+	}
 	pathID, _ = binary.Append(nil, binary.BigEndian, &head) // its size is fixed
 	pathID = append(pathID, strings.ToValidUTF8(terms.Note[:min(len(terms.Note), maxNote)], "")...)
-	return pathID, reg.preimageOf(pathID).Hash()
+	return pathID, reg.preimageOf(pathID, head.Tag[:]).Hash()
 }
 
-func (reg *Registry) preimageOf(pathID []byte) *ln.Preimage {
-	return new(ln.Preimage(reg.shard.Ring.Secret("offer preimage", pathID)))
+func (reg *Registry) preimageOf(pathID, tag []byte) *ln.Preimage {
+	preimage := ln.Preimage(reg.shard.Ring.Secret("offer preimage", pathID))
+	copy(preimage[:], tag)
+	return &preimage
+}
+
+// keepTag takes an invoice that a payer has asked for, as it enters the listings. Only an offer's has an external id.
+func (reg *Registry) keepTag(inv *invoice) {
+	if inv.ExternalID != "" {
+		reg.env.Put(tagKey(inv.Preimage[:len(ln.KeysendTag{})]), bytes.Clone(inv.Hash[:keptOfHash]))
+	}
 }
 
 // adopt makes the row of an offer's invoice, if a payload is for one that has none and has not expired. From then on it is like any
@@ -64,11 +83,15 @@ func (reg *Registry) adopt(hash ln.Hash, payload *onion.Payload) {
 	}
 	var head offeredHead
 	size, err := binary.Decode(payload.PathID, binary.BigEndian, &head)
-	preimage, expires := reg.preimageOf(payload.PathID), time.Unix(head.Expires, 0)
+	preimage, expires := reg.preimageOf(payload.PathID, head.Tag[:]), time.Unix(head.Expires, 0)
+	if preimage.Hash() != hash {
+		preimage = reg.preimageOf(payload.PathID, nil)
+	}
 	if err != nil || preimage.Hash() != hash || !reg.env.Now().Before(expires) && !reg.restore.Unconfirmed() || reg.shard.ShardOf(hash[:]) != reg.env.Self() || reg.invoice(hash) != nil {
 		return
 	}
-	if reg.restore.Predates(expires.Add(-OfferedFor).Unix()) { // A lost state may have been paid for it.
+	// A lost state may have been paid for it, or this one for another invoice of its request.
+	if reg.restore.Predates(expires.Add(-OfferedFor).Unix()) || reg.env.Get(tagKey(head.Tag[:])) != nil {
 		return
 	}
 	add := &op.AddInvoice{

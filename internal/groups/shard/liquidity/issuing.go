@@ -3,7 +3,9 @@ package liquidity
 import (
 	"cmp"
 	"crypto/hmac"
+	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"harborlane.example/spliced/internal/base/ln"
@@ -59,7 +61,8 @@ func (s *acceptor) answerOffer(r *op.AnswerOffer) any {
 	}
 	id, hub := op.OfferID(offer.Metadata), offer.Paths[0].Introduction.Node
 	terms := invoices.Offered{
-		Offer: id, Amount: cmp.Or(request.Amount, ln.Msat(offer.Amount)), Note: cmp.Or(destination.SafeText(request.Note), offer.Description),
+		Offer: id, Request: slices.Concat(request.PayerID[:], request.Metadata),
+		Amount: cmp.Or(request.Amount, ln.Msat(offer.Amount)), Note: cmp.Or(destination.SafeText(request.Note), offer.Description),
 		Expires: s.shared.Now.Truncate(time.Second).Add(invoices.OfferedFor), FinalDelta: uint16(s.finalDelta),
 	}
 	policy, order, row := s.invoices.Receiving(), s.placedWith(hub), s.storedOffer(id)
@@ -74,20 +77,27 @@ func (s *acceptor) answerOffer(r *op.AnswerOffer) any {
 		return &op.OfferAnswer{Refusal: fmt.Sprintf("the wallet takes no payment of %d msat", terms.Amount)}
 	}
 	invoice, err := s.invoiceFor(request, key, terms, order)
-	if err != nil {
+	if errors.Is(err, errRequestPaid) {
+		return &op.OfferAnswer{Refusal: op.RequestPaid}
+	} else if err != nil {
 		return op.Errorf(op.Invalid, "%v", err)
 	}
 	s.seller(hub).expect(s.shared.Now.Add(payersTurn))
 	return &op.OfferAnswer{Invoice: invoice.Encode()}
 }
 
+var errRequestPaid = errors.New(op.RequestPaid)
+
 func (s *acceptor) invoiceFor(request *bolt12.Request, key curve.Scalar, terms invoices.Offered, order *placed) (*bolt12.Invoice, error) {
 	use := &op.PlaceStandingOrder{Peer: order.Hint.Node, Amount: terms.Amount}
 	if s.invoices.Receiving().FeeLimit > 0 { // Rounded, so that requests renew the hub's trust at most once an hour.
 		use.Until = terms.Expires.Truncate(invoices.OfferedFor).Add(invoices.OfferedFor)
 	}
-	hint := s.use(order, use).Hint
 	pathID, hash := s.invoices.Seal(terms)
+	if pathID == nil {
+		return nil, errRequestPaid
+	}
+	hint := s.use(order, use).Hint
 	// Payers add blocks to hide the route's length, so any expiry that the hub would take now is allowed.
 	bounds := &onion.Constraints{MaxExpiry: uint32(s.shared.Tip) + htlc.MaxExpiry, MinHTLC: 1}
 	path, err := s.pathFrom(hint, curve.NewSecret(s.env.Rand()), onion.HopData{Relay: &hint.Policy, Constraints: bounds}, onion.HopData{PathID: pathID})
