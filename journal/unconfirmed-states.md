@@ -18,4 +18,7 @@ While the list has any, time stands still for invoices, and lookups deny nothing
 **The test of the kind** loses a payee or a payer at each turn of a payment, with the lost phone 2, 6 or all turns ahead of the restored record. It then lets the invoice expire, mines, restarts the phone, and compares every answer with the other end's.
 Without the list it fails at the first record. With the list, but with inherited HTLCs judged by the present height, it fails once 20 blocks have passed.
 
+**What a tester broke.** The first version was too wide, and had one hole. It stopped time for the whole wallet, so one absent hub made another [force-close](bugs/assay-2-an-absent-hub-makes-another-close.md), and it took [a moved directory](bugs/assay-4-a-moved-wallet-is-taken-for-stale.md) for an open state.
+It also [bound a keysend's key](bugs/assay-3-an-early-retry-is-paid-twice.md) meanwhile.
+
 **What is left.** The lists show a failed payment as `failed` until the hub has answered, though the lost phone may have repeated it.

@@ -124,7 +124,9 @@ func TestAKeyWithNoHistoryIsUnknownUntilTheRetriesHaveEnded(t *testing.T) {
 	require.True(t, refused("--key", "old"))
 	require.False(t, refused("--key", "named", "--history", history))
 	require.False(t, refused())
+	require.True(t, recoveryOf(m).AwaitsRetries)
 	m.Text("recover", "--retries-ended")
+	require.False(t, recoveryOf(m).AwaitsRetries)
 	require.False(t, refused("--key", "new"))
 	require.True(t, refused("--key", "old"))
 }

@@ -27,7 +27,9 @@ func (s *service) Recover(ctx context.Context, request *pb.RecoverRequest) (*pb.
 }
 
 func (s *service) recoveryView(r *op.Recovery) *pb.Recovery {
-	return &pb.Recovery{Needed: r.Halted, StaleChannels: int32(r.Channels), StaleBalanceSat: int64(r.Balance), Vault: vaultView(s.node.VaultStatus())}
+	return &pb.Recovery{
+		Needed: r.Halted, StaleChannels: int32(r.Channels), StaleBalanceSat: int64(r.Balance), AwaitsRetries: r.AwaitsRetries, Vault: vaultView(s.node.VaultStatus()),
+	}
 }
 
 var vaultStatuses = map[shipping.State]pb.VaultStatus{

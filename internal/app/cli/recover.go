@@ -41,6 +41,9 @@ run, a machine may refuse to start until it is given either that or --declare-cu
 			p.field("Recovery", recoveryStage(r.Recovery))
 			p.field("Stale channels to close", r.Recovery.StaleChannels)
 			p.field("Our share of them", sat(r.Recovery.StaleBalanceSat))
+			if r.Recovery.AwaitsRetries {
+				p.field("New keys", "need a history to pay a node, an address or an offer, until `spliced recover --retries-ended`")
+			}
 			showVault(p, r.Recovery.Vault)
 		}).RunE
 	c.RunE = func(c *cobra.Command, args []string) error {

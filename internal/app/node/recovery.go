@@ -30,7 +30,7 @@ func (n *Node) Recover(ctx context.Context, order *op.Recover) (*op.Recovery, er
 	if n.vault != nil {
 		n.vault.shipper.HubIsGone()
 	}
-	if r, err := n.Recovery(ctx); err != nil || *r == (op.Recovery{}) && !order.RetriesEnded { // A copy that is only looked at must leave the mark alone.
+	if r, err := n.Recovery(ctx); err != nil || *r == (op.Recovery{}) { // A copy that is only looked at must leave the mark alone.
 		return r, err
 	}
 	// The mark must follow this disk before anything is signed on it.

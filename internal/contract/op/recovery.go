@@ -26,6 +26,8 @@ type Recovery struct {
 	Forgetful bool `cbor:"4,keyasint,omitzero"`
 	// Unconfirmed says that a wallet has resumed from its vault's open state, and that a peer has yet to confirm that.
 	Unconfirmed bool `cbor:"5,keyasint,omitzero"`
+	// AwaitsRetries says that a new key needs a history, until a Recover with RetriesEnded.
+	AwaitsRetries bool `cbor:"6,keyasint,omitzero"`
 }
 
 // ErrChannelForgotten answers a splice of a channel that a restored node lacks.
@@ -35,6 +37,7 @@ var ErrChannelForgotten = Errorf(OutcomeUnknown,
 // Add adds another group's, apart from Forgetful.
 func (r *Recovery) Add(o *Recovery) {
 	r.Halted, r.Unconfirmed = r.Halted || o.Halted, r.Unconfirmed || o.Unconfirmed
+	r.AwaitsRetries = r.AwaitsRetries || o.AwaitsRetries
 	r.Channels += o.Channels
 	r.Balance += o.Balance
 }

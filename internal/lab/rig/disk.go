@@ -7,6 +7,7 @@ import (
 	"harborlane.example/spliced/internal/contract/group/grouptest"
 	"harborlane.example/spliced/internal/contract/op"
 	"harborlane.example/spliced/internal/contract/slot"
+	"harborlane.example/spliced/internal/money/recovery"
 	"harborlane.example/spliced/internal/protocol/channel"
 )
 
@@ -61,7 +62,11 @@ func (n *Node) RestoreCopy(d Disk) {
 
 // ResumeOpen is RestoreCopy for a phone whose vault had that state as open.
 func (n *Node) ResumeOpen(d Disk) {
-	n.shard.Disk.Vaulted = true
+	restored := true
+	n.shard.Disk.Vaulted, n.shard.Vault = true, func() (news recovery.VaultNews) {
+		news.Restored, restored = restored, false
+		return news
+	}
 	n.RestoreCopy(d)
 }
 

@@ -196,6 +196,7 @@ func (sw *Switch) Tick() (wake time.Time) {
 	sw.Restore.Tick()
 	sw.Recovery.Tick()
 	wake = group.Sooner(sw.payer.Tick(), sw.tellFullLanes())
+	wake = group.Sooner(wake, sw.Payments.Tick())
 	return group.Sooner(sw.Invoices.TimeOut(), wake)
 }
 

@@ -146,7 +146,7 @@ func (reg *Registry) peelArrival(hash ln.Hash, parts []lnwire.ArrivalPart) (_ *s
 		if p.Code.Malformed() || p.Layer.Next != nil || payload == nil || payload.Payment == nil || expiry < payload.Expiry {
 			return nil, nil
 		}
-		reg.adopt(hash, payload)
+		reg.adopt(hash, payload, false)
 		if joined, ours := tag.Join(payload.Set); i == 0 {
 			tag = payload.Set
 		} else if tag = joined; !ours {

@@ -1,6 +1,8 @@
 package invoices
 
 import (
+	"slices"
+
 	"harborlane.example/spliced/internal/base/ln"
 	"harborlane.example/spliced/internal/contract/htlc"
 	"harborlane.example/spliced/internal/contract/op"
@@ -70,3 +72,13 @@ func (inv *invoice) unlessUnknown(status op.InvoiceStatus) op.InvoiceStatus {
 	}
 	return status
 }
+
+// undecided reports whether a resumed wallet has yet to hear a peer that may know better what became of an open or held invoice.
+func (reg *Registry) undecided(inv *invoice) bool {
+	if inv.Status == op.InvoiceHeld {
+		return slices.ContainsFunc(reg.sets[inv.Hash].Parts, reg.isAwaited)
+	}
+	return reg.restore.Holds(inv.Created)
+}
+
+func (reg *Registry) isAwaited(p *part) bool { return reg.restore.Awaits(p.From.HTLC.Channel) }

@@ -139,7 +139,7 @@ func (reg *Registry) invoiceText(hash ln.Hash) string {
 func (reg *Registry) invoice(hash ln.Hash) *invoice {
 	inv := switchkit.Load[invoice](reg.env, switchkit.HashKey(keyspace.Invoices, hash))
 	reg.doubtInvoice(inv)
-	if inv != nil && inv.Status == op.InvoiceOpen && !inv.promised() && reg.hasPassed(inv.lastsUntil()) {
+	if inv != nil && inv.Status == op.InvoiceOpen && !inv.promised() && reg.hasPassed(inv.lastsUntil()) && !reg.restore.Holds(inv.Created) {
 		reg.withdraw(inv, op.InvoiceExpired)
 	}
 	return inv
@@ -168,7 +168,7 @@ func (reg *Registry) cancel(inv *invoice) *op.Error {
 	case op.InvoicePaid, op.InvoiceArriving, op.InvoiceReversed, op.InvoiceUnknown:
 		return op.Errorf(op.Conflict, "the invoice is already %s", inv.Status)
 	case op.InvoiceOpen, op.InvoiceHeld:
-		if reg.restore.Unconfirmed() {
+		if reg.undecided(inv) {
 			return restore.ErrUnconfirmed
 		}
 		reg.withdraw(inv, op.InvoiceCancelled)
@@ -240,11 +240,20 @@ func (reg *Registry) storeStatus(inv *invoice, status op.InvoiceStatus) {
 
 // Expire ends a batch of the invoices whose time is up.
 func (reg *Registry) Expire() {
+	if reg.passedOver && !reg.restore.Unconfirmed() {
+		reg.passedOver, reg.nextExpiry = false, time.Time{}
+		_, reg.nextExpiry = reg.scanExpiries(0)
+	}
 	if !reg.hasPassed(reg.nextExpiry) {
 		return
 	}
-	var due []ln.Hash
-	due, reg.nextExpiry = reg.scanExpiries(ExpiriesPerStep)
+	due, next := reg.scanExpiries(ExpiriesPerStep)
+	if reg.restore.Unconfirmed() { // The entries of those that it holds stay.
+		if reg.passedOver = true; next.Equal(reg.nextExpiry) {
+			next = next.Add(time.Millisecond)
+		}
+	}
+	reg.nextExpiry = next
 	for _, hash := range due {
 		reg.invoice(hash)
 	}
@@ -252,17 +261,14 @@ func (reg *Registry) Expire() {
 
 // hasPassed reports whether an expiry, which is zero for never, has surely come.
 func (reg *Registry) hasPassed(expiry time.Time) bool {
-	return !expiry.IsZero() && !expiry.After(reg.env.Now()) && !reg.timeStands()
+	return !expiry.IsZero() && !expiry.After(reg.env.Now()) && !reg.dateUnknown()
 }
 
-// timeStands reports whether nothing may expire: the clock may be far off, or a lost state may have been paid in time.
-func (reg *Registry) timeStands() bool {
-	return reg.restore.Unconfirmed() || reg.cfg.DateUnknown != nil && reg.cfg.DateUnknown()
-}
+func (reg *Registry) dateUnknown() bool { return reg.cfg.DateUnknown != nil && reg.cfg.DateUnknown() }
 
-// expiryWake looks again every second at an expiry that waits for that to end.
+// expiryWake looks again every second at an expiry that waits for the date to be known.
 func (reg *Registry) expiryWake() time.Time {
-	if !reg.nextExpiry.IsZero() && !reg.nextExpiry.After(reg.env.Now()) && reg.timeStands() {
+	if !reg.nextExpiry.IsZero() && !reg.nextExpiry.After(reg.env.Now()) && reg.dateUnknown() {
 		return reg.env.Now().Add(time.Second)
 	}
 	return reg.nextExpiry

@@ -77,7 +77,7 @@ func (reg *Registry) keepTag(inv *invoice) {
 
 // adopt makes the row of an offer's invoice, if a payload is for one that has none and has not expired. From then on it is like any
 // other, and so refuses a second payment. Only a wallet issues offers, and its one shard has every hash.
-func (reg *Registry) adopt(hash ln.Hash, payload *onion.Payload) {
+func (reg *Registry) adopt(hash ln.Hash, payload *onion.Payload, mayBeClaimed bool) {
 	if len(payload.PathID) == 0 {
 		return
 	}
@@ -87,12 +87,15 @@ func (reg *Registry) adopt(hash ln.Hash, payload *onion.Payload) {
 	if preimage.Hash() != hash {
 		preimage = reg.preimageOf(payload.PathID, nil)
 	}
-	if err != nil || preimage.Hash() != hash || !reg.env.Now().Before(expires) && !reg.restore.Unconfirmed() || reg.shard.ShardOf(hash[:]) != reg.env.Self() || reg.invoice(hash) != nil {
+	if err != nil || preimage.Hash() != hash || !reg.env.Now().Before(expires) && !mayBeClaimed || reg.shard.ShardOf(hash[:]) != reg.env.Self() || reg.invoice(hash) != nil {
 		return
 	}
 	// A lost state may have been paid for it, or this one for another invoice of its request.
 	if reg.restore.Predates(expires.Add(-OfferedFor).Unix()) || reg.env.Get(tagKey(head.Tag[:])) != nil {
 		return
+	}
+	if mayBeClaimed {
+		expires = reg.env.Now().Add(adoptedFor)
 	}
 	add := &op.AddInvoice{
 		Hash: hash, Preimage: preimage, Secret: payload.Payment.Secret, Amount: head.Amount, FinalDelta: uint32(head.FinalDelta),

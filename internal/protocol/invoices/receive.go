@@ -76,6 +76,8 @@ type set struct {
 	_        struct{} `cbor:",toarray"`
 	Parts    []*part
 	Deadline time.Time
+	// fresh says that it was begun in this run, by a part that no lost state has had. It is not stored.
+	fresh bool
 }
 
 func (s *set) hash() ln.Hash { return s.Parts[0].Hash }
@@ -141,7 +143,7 @@ func (reg *Registry) Arrive(from switchkit.Upstream, in *htlc.Incoming, payload 
 	if in.Refuse && !p.mayBeClaimed || reg.shard.Congested(to) {
 		return &onion.Failure{Code: onion.TemporaryNodeFailure, Cause: switchkit.RefusalCause(in)}
 	}
-	reg.adopt(in.Hash, payload)
+	reg.adopt(in.Hash, payload, p.mayBeClaimed)
 	reg.shard.Deliver(to, letter)
 	return nil
 }
@@ -187,7 +189,7 @@ func (reg *Registry) receive(p *part, terms partTerms) {
 		return
 	}
 	if !known {
-		s, tag = &set{Deadline: reg.env.Now().Add(SetTimeout)}, terms.Set
+		s, tag = &set{Deadline: reg.env.Now().Add(SetTimeout), fresh: !p.mayBeClaimed}, terms.Set
 	}
 	s.Parts = append(s.Parts, p)
 	switch complete := s.complete(); {
@@ -272,16 +274,17 @@ func (reg *Registry) forget(s *set) {
 
 // timeOutSets returns the next deadline.
 func (reg *Registry) timeOutSets() time.Time {
-	if len(reg.incomplete) > 0 && reg.restore.Unconfirmed() { // The last part may be among the inherited.
-		return reg.env.Now().Add(time.Second)
-	}
 	for ; len(reg.incomplete) > 0; reg.incomplete = reg.incomplete[1:] {
 		s := reg.incomplete[0]
 		if reg.sets[s.hash()] == s && !s.complete() {
 			if s.Deadline.After(reg.env.Now()) {
 				return s.Deadline
 			}
-			reg.giveBack(s, (*part).timeout)
+			if s.fresh || !reg.restore.Unconfirmed() {
+				reg.giveBack(s, (*part).timeout)
+			} else { // Its last part may be among the inherited.
+				s.Deadline, reg.incomplete = reg.env.Now().Add(SetTimeout), append(reg.incomplete, s)
+			}
 		}
 		reg.incomplete[0] = nil
 	}
@@ -290,12 +293,10 @@ func (reg *Registry) timeOutSets() time.Time {
 
 // Block gives back the payments that we hold and soon could not claim.
 func (reg *Registry) Block(height int32) {
-	if reg.restore.Unconfirmed() {
-		return
-	}
 	var due []*set
 	for _, s := range reg.sets {
-		if s.due(height) {
+		// While none of its peers has been heard, to give it back would save no channel.
+		if s.due(height) && slices.ContainsFunc(s.Parts, func(p *part) bool { return !reg.isAwaited(p) }) {
 			due = append(due, s)
 		}
 	}

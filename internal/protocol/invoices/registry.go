@@ -47,6 +47,8 @@ type Registry struct {
 	settlings  settlings
 	// nextExpiry is no later than that of any open invoice, and zero if there is none.
 	nextExpiry time.Time
+	// passedOver says that it is later, since some were due while a resumed wallet held them.
+	passedOver bool
 	// receiving is nil until it is first read.
 	receiving *op.Receiving
 }

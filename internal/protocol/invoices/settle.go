@@ -89,7 +89,7 @@ var errUnchecked = op.Errorf(op.Unavailable, "the shard of the payment's channel
 // checkHeld passes an invoice that is paid, or that holds a payment with time left to claim it. One whose status
 // was lost with a disk takes the preimage at once.
 func (reg *Registry) checkHeld(inv *invoice, preimage ln.Preimage) *op.Error {
-	if reg.restore.Unconfirmed() && inv.Status == op.InvoiceHeld {
+	if inv.Status == op.InvoiceHeld && reg.undecided(inv) {
 		return restore.ErrUnconfirmed
 	}
 	if err := reg.shard.Unsynced(); err != nil && inv.Status == op.InvoiceHeld {

@@ -226,9 +226,9 @@ func TestRecoverBringsAStaleHubBackToWork(t *testing.T) {
 		require.False(t, w.payee.View().Online)
 		require.Contains(t, w.payee.Far.View().Alarm, "spliced recover")
 
-		require.Equal(t, op.Recovery{Channels: 1, Balance: rig.Half}, w.hub.Recover())
+		require.Equal(t, op.Recovery{Channels: 1, Balance: rig.Half, AwaitsRetries: true}, w.hub.Recover())
 		w.Mine(1)
-		require.Zero(t, w.hub.Recover())
+		require.Equal(t, op.Recovery{AwaitsRetries: true}, w.hub.Recover())
 		w.balance(gains{hub: stake, payer: -stake})
 		require.Empty(t, published(w.hub, fundings))
 

@@ -48,7 +48,8 @@ type Sender struct {
 	restore  *restore.Reviewer
 	cfg      Config
 	// waiting holds the Pay calls that await each pending payment.
-	waiting map[ln.Hash][]*group.Call
+	waiting  map[ln.Hash][]*group.Call
+	heldKeys []heldKey
 }
 
 // New reads nothing.
@@ -66,7 +67,9 @@ func (snd *Sender) Call(c *group.Call) bool {
 	case *op.GetPayment:
 		c.Reply(snd.getPayment(request.Hash))
 	case *op.BindKey:
-		c.Reply(snd.bindKey(request))
+		if !snd.holdsKey(c, request) {
+			c.Reply(snd.bindKey(request))
+		}
 	case *op.ClaimKey:
 		c.Reply(snd.claimKey(request))
 	case *op.FindKey:

@@ -88,6 +88,8 @@ type Recovery struct {
 	StaleChannels int32 `protobuf:"varint,2,opt,name=stale_channels,json=staleChannels,proto3" json:"stale_channels,omitempty"`
 	// Our share of them, as the stale state has it.
 	StaleBalanceSat int64 `protobuf:"varint,3,opt,name=stale_balance_sat,json=staleBalanceSat,proto3" json:"stale_balance_sat,omitempty"`
+	// Keysend, PayLightningAddress and PayOffer refuse a new key without a history, until Recover with retries_ended.
+	AwaitsRetries bool `protobuf:"varint,4,opt,name=awaits_retries,json=awaitsRetries,proto3" json:"awaits_retries,omitempty"`
 	// Absent unless the node is a wallet that keeps its state in a vault.
 	Vault         *Vault `protobuf:"bytes,10,opt,name=vault,proto3" json:"vault,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -143,6 +145,13 @@ func (x *Recovery) GetStaleBalanceSat() int64 {
 		return x.StaleBalanceSat
 	}
 	return 0
+}
+
+func (x *Recovery) GetAwaitsRetries() bool {
+	if x != nil {
+		return x.AwaitsRetries
+	}
+	return false
 }
 
 func (x *Recovery) GetVault() *Vault {
@@ -506,11 +515,12 @@ var File_spliced_v1_recovery_proto protoreflect.FileDescriptor
 const file_spliced_v1_recovery_proto_rawDesc = "" +
 	"\n" +
 	"\x19spliced/v1/recovery.proto\x12\n" +
-	"spliced.v1\"\x9e\x01\n" +
+	"spliced.v1\"\xc5\x01\n" +
 	"\bRecovery\x12\x16\n" +
 	"\x06needed\x18\x01 \x01(\bR\x06needed\x12%\n" +
 	"\x0estale_channels\x18\x02 \x01(\x05R\rstaleChannels\x12*\n" +
-	"\x11stale_balance_sat\x18\x03 \x01(\x03R\x0fstaleBalanceSat\x12'\n" +
+	"\x11stale_balance_sat\x18\x03 \x01(\x03R\x0fstaleBalanceSat\x12%\n" +
+	"\x0eawaits_retries\x18\x04 \x01(\bR\rawaitsRetries\x12'\n" +
 	"\x05vault\x18\n" +
 	" \x01(\v2\x11.spliced.v1.VaultR\x05vault\"\xdc\x01\n" +
 	"\x05Vault\x12\x18\n" +

@@ -48,6 +48,9 @@ func (s *Host) heedVault() {
 	if !news.Restored && !news.Forgetful {
 		return
 	}
+	if news.Restored {
+		unconfirmed{s}.await()
+	}
 	for _, alias := range channel.Aliases(s.Env) {
 		if e := s.Use(alias); e != nil {
 			e.Unconfirm()
@@ -67,9 +70,6 @@ func (s *Host) heedVault() {
 // recover has each of them ask its peer to close.
 func (s staleChannels) recover(order *op.Recover) *op.Recovery {
 	unconfirmed{s.Host}.giveUp()
-	if order.RetriesEnded {
-		s.Switch.Restore.EndRetries()
-	}
 	if s.Gate.Halted {
 		s.Gate.Lift()
 		s.Switch.Restore.Recovered()
@@ -78,11 +78,14 @@ func (s staleChannels) recover(order *op.Recover) *op.Recovery {
 		}
 		s.lost.answerWithheld()
 	}
+	if order.RetriesEnded {
+		s.Switch.Restore.EndRetries()
+	}
 	return s.progress()
 }
 
 func (s staleChannels) progress() *op.Recovery {
-	r := &op.Recovery{Halted: s.Gate.Halted, Unconfirmed: s.Switch.Restore.Unconfirmed()}
+	r := &op.Recovery{Halted: s.Gate.Halted, Unconfirmed: s.Switch.Restore.Unconfirmed(), AwaitsRetries: s.Switch.Restore.AwaitsRetries()}
 	for _, e := range s.Active() {
 		if balance, stale := channel.StaleBalance(e.Channel); stale {
 			r.Add(&op.Recovery{Channels: 1, Balance: balance})

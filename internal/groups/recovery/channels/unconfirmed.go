@@ -13,22 +13,27 @@ import (
 type unconfirmed struct{ *Host }
 
 func (s unconfirmed) start(r *service.Registry) {
-	if s.Disk.Vaulted && s.Switch.Restore.Copied() && !s.Gate.RolledBack {
-		var awaited []ln.ShortID
-		for _, alias := range channel.Aliases(s.Env) {
-			if e := s.Get(alias); e != nil && channel.MayHaveGoneOn(e.Channel) {
-				awaited = append(awaited, alias)
-			}
-		}
-		s.Switch.Restore.Await(awaited)
-	}
-	if s.Switch.Restore.Unconfirmed() {
+	if s.Vault != nil || s.Switch.Restore.Unconfirmed() {
 		r.OnStep(service.Review, s.judge)
 	}
 }
 
+// await takes the news that the rows have come from the vault. They show a sign of a restore only if its state was open.
+func (s unconfirmed) await() {
+	if !s.Switch.Restore.Copied() || s.Gate.RolledBack {
+		return
+	}
+	var awaited []ln.ShortID
+	for _, alias := range channel.Aliases(s.Env) {
+		if e := s.Get(alias); e != nil && channel.MayHaveGoneOn(e.Channel) {
+			awaited = append(awaited, alias)
+		}
+	}
+	s.Switch.Restore.Await(awaited)
+}
+
 func (s unconfirmed) judge() (wake time.Time) {
-	s.Switch.Restore.Judge(func(alias ln.ShortID) restore.Verdict {
+	judged := s.Switch.Restore.Judge(func(alias ln.ShortID) restore.Verdict {
 		switch e := s.Get(alias); {
 		case e == nil || !channel.OffChain(e.Channel):
 			return restore.Ended
@@ -37,6 +42,9 @@ func (s unconfirmed) judge() (wake time.Time) {
 		}
 		return restore.Agreed
 	})
+	if judged { // What has waited for it goes on.
+		return s.Env.Now()
+	}
 	return wake
 }
 

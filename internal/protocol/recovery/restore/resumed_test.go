@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"harborlane.example/spliced/internal/base/format"
 	"harborlane.example/spliced/internal/base/ln"
 	"harborlane.example/spliced/internal/contract/op"
 	"harborlane.example/spliced/internal/lab/rig"
@@ -208,4 +209,100 @@ func TestAnInvoiceThatNoListHasIsUnknownAfterARestore(t *testing.T) {
 	s.payee.RollBack(s.payee.Backup())
 	s.Advance(time.Second)
 	require.Equal(t, "unknown", s.ask(s.payee, &op.GetInvoice{Hash: preimage.Hash()}))
+}
+
+func TestAKeysendsKeyIsNotBoundBeforeTheHubHasAnswered(t *testing.T) {
+	for _, lost := range []bool{false, true} {
+		s := newSale(t, false)
+		disk := s.payer.Backup()
+		if lost {
+			require.Equal(t, "succeeded", s.ask(s.payer, s.pay))
+			s.Advance(time.Second)
+		}
+		s.payer.ResumeOpen(disk)
+		bind := &op.BindKey{Key: "tip", Salt: make([]byte, op.TaggedSaltSize), NoHistory: true}
+		early := s.payer.Shard().Call(bind)
+		s.Advance(20 * time.Second)
+		require.Equal(t, op.Unavailable, rig.Answer[op.Error](s.World, early).Code)
+		waiting := s.payer.Shard().Call(bind)
+		s.Heal()
+		if !lost {
+			rig.Answer[op.Bound](s.World, waiting)
+			continue
+		}
+		require.Equal(t, op.OutcomeUnknown, rig.Answer[op.Error](s.World, waiting).Code)
+		s.payer.Recover()
+		require.Equal(t, "outcome_unknown", s.ask(s.payer, bind))
+	}
+}
+
+// resumeWithOneHubAway gives the payee a second channel, whose peer does not return after the restore.
+func (s *sale) resumeWithOneHubAway(before func()) {
+	other := s.Node("other", rig.Options{})
+	s.Fund([]*rig.Node{other}, 2*rig.Capacity)
+	s.Open(other, rig.Capacity, 0, s.payee.Node)
+	before()
+	s.Advance(time.Second)
+	s.payee.ResumeOpen(s.payee.Backup())
+	s.payee.Wire.Connect()
+	s.Advance(time.Second)
+}
+
+func TestAnAbsentHubHoldsUpNoPaymentOfAnother(t *testing.T) {
+	for name, end := range map[string]func(*sale, *rig.Payment){
+		"settled":   func(_ *sale, p *rig.Payment) { p.Settle(); p.Succeeds() },
+		"cancelled": func(_ *sale, p *rig.Payment) { p.Cancel(); p.Fails(op.Rejected) },
+		"due":       func(s *sale, p *rig.Payment) { s.Mine(195); p.Fails(op.Rejected) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newSale(t, false)
+			var p *rig.Payment
+			s.resumeWithOneHubAway(func() { p = s.payer.Hold(s.payee, amount) })
+			end(s, p)
+			require.Equal(t, op.ChannelOpen, s.payee.Far.View().Status)
+			require.Equal(t, "unavailable", s.ask(s.payee, &op.CancelInvoice{Hash: s.pay.Hash}), "either hub may have paid an open invoice")
+		})
+	}
+}
+
+func TestAnInvoiceFromAfterTheRestoreExpiresWhileAHubIsAway(t *testing.T) {
+	s, preimage := newSale(t, false), ln.Preimage{2}
+	s.resumeWithOneHubAway(func() {})
+	rig.Ask[op.Invoice](s.payee.Node, &op.AddInvoice{Hash: preimage.Hash(), Preimage: &preimage, Expires: s.Now().Add(2 * invoiceLife)})
+	s.Advance(3 * invoiceLife)
+	last := func() []any {
+		invoices := rig.Events[op.Invoice](s.payee.Node)
+		return []any{invoices[len(invoices)-1].Hash, invoices[len(invoices)-1].Status}
+	}
+	require.Equal(t, []any{preimage.Hash(), op.InvoiceExpired}, last())
+	s.Heal()
+	require.Equal(t, []any{s.pay.Hash, op.InvoiceExpired}, last())
+}
+
+func TestAWalletWithAVaultThatIsOnlyMovedDoubtsNothing(t *testing.T) {
+	s := newSale(t, false)
+	s.payee.ResumeOpen(s.payee.Backup())
+	s.Heal()
+	s.payee.Stop()
+	s.payee.Far.Call(&op.Close{Channel: s.payee.Far.Alias, Force: true})
+	s.Mine(3)
+	s.payee.RestoreCopy(s.payee.Backup())
+	s.Mine(1)
+	require.NotEqual(t, op.ChannelOpen, s.payee.View().Status)
+	require.Equal(t, "open", s.invoice())
+	require.Equal(t, "not_found", s.ask(s.payee, &op.GetPayment{Hash: ln.Hash{1}}))
+}
+
+func TestARecoveryFromBeforeTheUpgradeAwaitsNoRetries(t *testing.T) {
+	rig.InOwnProcess(t, func() {
+		format.Activate(format.Oldest)
+		s := newSale(t, false)
+		s.payer.RollBack(s.payer.Backup())
+		s.payer.Recover()
+		format.Activate(format.Newest)
+		s.payer.Crash()
+		call := s.payer.Shard().Call(&op.BindKey{Key: "new", NoHistory: true})
+		s.Run()
+		rig.Answer[op.Bound](s.World, call)
+	})
 }

@@ -9,35 +9,16 @@ import (
 // A keysend, or a payment to an address or an offer, has only its key to tell its retry from a new payment. A restored node has
 // forgotten keys, so it takes none that comes without a history until it is told that the retries from before the restore have ended.
 
-// retries is what a review knows of those.
-type retries uint8
-
-const (
-	// byReview: they are awaited if the restore that began the review is certain.
-	byReview retries = iota
-	retriesAwaited
-	retriesEnded
-)
-
-// awaitsRetries leaves out a review that a peer's mere word has begun, and a wallet from its seed, whose app is new too.
-func (r *review) awaitsRetries(hub bool) bool {
-	if r.Retries != byReview {
-		return r.Retries == retriesAwaited
-	}
-	return r.Rollback != 0 || !r.Halted.IsZero() || r.FromSeed && hub
-}
-
 // AwaitsRetries reports whether a key that the shard lacks may be one that a lost state has paid.
-func (rv *Reviewer) AwaitsRetries() bool {
-	return rv.Forgetful() && rv.review.awaitsRetries(rv.shard.Hub)
-}
+func (rv *Reviewer) AwaitsRetries() bool { return rv.Forgetful() && rv.review.AwaitsRetries }
 
 // EndRetries takes the word that no caller still retries such a key.
-func (rv *Reviewer) EndRetries() { rv.setRetries(retriesEnded) }
+func (rv *Reviewer) EndRetries() { rv.awaitRetries(false) }
 
-func (rv *Reviewer) setRetries(to retries) {
+// awaitRetries is for a restore that is certain, and not for a review that a peer's mere word has begun.
+func (rv *Reviewer) awaitRetries(awaits bool) {
 	if r := rv.review; r != nil && format.Has(format.AwaitedRetries) {
-		r.Retries = to
+		r.AwaitsRetries = awaits
 		rv.env.Put([]byte(keyspace.Review), codec.Marshal(r))
 	}
 }

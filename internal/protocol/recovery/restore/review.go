@@ -126,6 +126,7 @@ func (rv *Reviewer) RestoredFromSeed() {
 	if rv.review == nil {
 		rv.review = &review{outset: rv.outset, FromSeed: true}
 		rv.env.Put([]byte(keyspace.Review), codec.Marshal(rv.review))
+		rv.awaitRetries(rv.shard.Hub) // A wallet's app is as new as its directory.
 	}
 }
 
@@ -151,8 +152,9 @@ type review struct {
 	// SetBack is the clock's first reading since it last went behind both At and this.
 	SetBack time.Time `cbor:"11,keyasint,omitzero"`
 	// Halted, if set, is when a proof halted the shard. Until then it took the lost state's keys for new ones.
-	Halted  time.Time `cbor:"12,keyasint,omitzero"`
-	Retries retries   `cbor:"13,keyasint,omitzero"`
+	Halted time.Time `cbor:"12,keyasint,omitzero"`
+	// AwaitsRetries says that callers may still retry keys of the lost state.
+	AwaitsRetries bool `cbor:"13,keyasint,omitzero"`
 }
 
 // restoredBy is a date that nothing of a lost state comes after.
@@ -219,13 +221,16 @@ func (rv *Reviewer) Outdated() { rv.beginReview() }
 func (rv *Reviewer) HaltedByProof() {
 	rv.beginReview()
 	if r := rv.review; r != nil {
-		r.Halted, r.Table, r.After, r.Retries = rv.afterAllRecords(), op.PaymentTable, nil, byReview
+		r.Halted, r.Table, r.After = rv.afterAllRecords(), op.PaymentTable, nil
 		rv.env.Put([]byte(keyspace.Review), codec.Marshal(r))
 	}
 }
 
 // Recovered says that the operator has ended a halt.
-func (rv *Reviewer) Recovered() { rv.recovered = rv.env.Now().Round(0) }
+func (rv *Reviewer) Recovered() {
+	rv.recovered = rv.env.Now().Round(0)
+	rv.awaitRetries(true)
+}
 
 // MayBeOutdated has every shard review its statuses, on evidence that a peer could have forged.
 func (rv *Reviewer) MayBeOutdated() { rv.shard.TellAll(&Outdated{}) }
@@ -244,11 +249,7 @@ func (rv *Reviewer) Proofs() uint64 {
 func (rv *Reviewer) beginReview() {
 	// One that was begun since the outset has covered all that came before.
 	if r := rv.review; r == nil || r.At.Before(rv.outset.At) || r.At.After(rv.env.Now()) {
-		awaited := rv.AwaitsRetries()
 		rv.replaceReview(rv.Reviewing() && rv.review.Frozen, 0)
-		if awaited {
-			rv.setRetries(retriesAwaited)
-		}
 	}
 }
 
@@ -256,7 +257,7 @@ func (rv *Reviewer) replaceReview(frozen bool, rollback uint32) {
 	if rv.shard.Feed == nil {
 		return
 	}
-	next := &review{outset: rv.outset, Table: op.PaymentTable, Frozen: frozen, Rollback: rollback}
+	next := &review{outset: rv.outset, Table: op.PaymentTable, Frozen: frozen, Rollback: rollback, AwaitsRetries: rv.AwaitsRetries()}
 	if frozen {
 		next.Newest = rv.afterAllRecords()
 	}

@@ -31,14 +31,11 @@ func (r *review) merge(other *review) error {
 	}
 	newest := slices.MaxFunc([]time.Time{r.until(), other.until()}, time.Time.Compare)
 	halted := slices.MaxFunc([]time.Time{r.Halted, other.Halted}, time.Time.Compare)
-	retries := r.Retries
-	if retries == retriesEnded || other.Retries == retriesAwaited {
-		retries = other.Retries
-	}
+	awaits := r.AwaitsRetries || other.AwaitsRetries
 	if other.restoredBy().After(r.restoredBy()) {
 		*r = *other
 	}
-	r.Newest, r.Halted, r.Retries = newest, halted, retries
+	r.Newest, r.Halted, r.AwaitsRetries = newest, halted, awaits
 	return nil
 }
 

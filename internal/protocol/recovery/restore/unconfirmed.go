@@ -2,6 +2,7 @@ package restore
 
 import (
 	"slices"
+	"time"
 
 	"harborlane.example/spliced/internal/base/codec"
 	"harborlane.example/spliced/internal/base/format"
@@ -15,14 +16,14 @@ import (
 
 // ErrUnconfirmed refuses what would be such an answer.
 var ErrUnconfirmed = op.Errorf(op.Unavailable,
-	"the wallet has been restored, and decides no invoice until its hub has confirmed its channels; if the hub is gone, say so with `spliced recover`")
+	"the wallet has been restored, and does this only once its hub has confirmed its channels; if the hub is gone for good, say so with `spliced recover`")
 
 var errUnheard = op.Errorf(op.OutcomeUnknown, "the wallet has no record of this, but has been restored, and its hub has yet to confirm that it lacks none")
 
 // Copied reports whether this start is the first on its files.
 func (rv *Reviewer) Copied() bool { return rv.copied }
 
-// Await follows Start. It takes the channels on which a lost state may have gone on.
+// Await comes before the first event. It takes the channels on which a lost state may have gone on.
 func (rv *Reviewer) Await(channels []ln.ShortID) {
 	rv.files.Awaited = slices.Compact(slices.Sorted(slices.Values(slices.Concat(rv.files.Awaited, channels))))
 	rv.resumed = rv.Unconfirmed()
@@ -31,6 +32,16 @@ func (rv *Reviewer) Await(channels []ln.ShortID) {
 
 // Unconfirmed reports whether any of them has yet to get its Verdict.
 func (rv *Reviewer) Unconfirmed() bool { return len(rv.files.Awaited) > 0 }
+
+// Awaits reports whether a channel is one of those.
+func (rv *Reviewer) Awaits(channel ln.ShortID) bool {
+	return slices.Contains(rv.files.Awaited, channel)
+}
+
+// Holds reports whether an unpaid invoice of that date must stay as it is, since a lost state may have been paid for it.
+func (rv *Reviewer) Holds(created time.Time) bool {
+	return rv.Unconfirmed() && !created.After(rv.outset.At)
+}
 
 // Resumed reports whether this run began so. A lost state may then have claimed any HTLC that it has inherited.
 func (rv *Reviewer) Resumed() bool { return rv.resumed }
@@ -48,8 +59,8 @@ const (
 	Ended
 )
 
-// Judge asks about each awaited channel.
-func (rv *Reviewer) Judge(verdictOf func(ln.ShortID) Verdict) {
+// Judge asks about each awaited channel, and reports whether any is no longer awaited.
+func (rv *Reviewer) Judge(verdictOf func(ln.ShortID) Verdict) bool {
 	before, ended := len(rv.files.Awaited), false
 	rv.files.Awaited = slices.DeleteFunc(rv.files.Awaited, func(channel ln.ShortID) bool {
 		verdict := verdictOf(channel)
@@ -58,11 +69,12 @@ func (rv *Reviewer) Judge(verdictOf func(ln.ShortID) Verdict) {
 	})
 	if ended {
 		rv.beginReview()
-		rv.setRetries(retriesAwaited)
+		rv.awaitRetries(true)
 	}
 	if len(rv.files.Awaited) < before {
 		rv.saveCopy()
 	}
+	return len(rv.files.Awaited) < before
 }
 
 func (rv *Reviewer) saveCopy() {
