@@ -49,8 +49,8 @@ own history, so it still copies everything. That is the slow case that remains (
 A replica that lacks history is treated as a damaged one already was: it votes, hands over any lead that it wins, and is not copied. Its leader lists it as behind. So the balancer, the repair of other replicas, the erasing of a replica that
 has moved and `cluster status --wait` all wait for it, as they did for a copy. It does not punish from its own disk either. It could take a cheat's balance, but would miss HTLCs, and compete with a complete machine's penalty.
 
-If every disk with the older history is lost, the group waits, although the new replica has all the current rows. To go on without that history would be better than a backup, but it needs an order of its own from the operator, which is not built.
-`cluster override` does not do it, because that is given to every waiting group, and would end a backfill that was only slow.
+If every disk with the older history is lost, the group waits, although the new replica has all the current rows. To go on without that history is better than a backup.
+That seemed to need an order of its own, since `cluster override` is given to every waiting group, and could end a backfill that was only slow. It does not: an override [gives the history up](bugs/roll-3-a-survivor-that-lacks-old-history-never-serves.md) only when every other member says that it has none.
 
 ## A wrong guess
 

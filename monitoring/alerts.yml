@@ -69,6 +69,10 @@ groups:
         for: 10m
         labels: { severity: warn }
         annotations: { summary: "A new replica gets its penalty history from nobody" }
+      - alert: SplicedPenaltyHistoryLost
+        expr: increase(spliced_penalty_histories_lost_total[1d]) > 0
+        labels: { severity: page }
+        annotations: { summary: "A shard has gone on without its older penalty history" }
       - alert: SplicedChainBlind
         expr: max by (job, instance) (spliced_chain_blind) == 1
         for: 5m

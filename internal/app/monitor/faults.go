@@ -20,6 +20,7 @@ func collectFaults(to gauges, n *node.Node) {
 	counter("spliced_backfilled_bytes_total", "Penalty history that its replicas have copied after they joined.", m.BackfilledBytes.Load())
 	counter("spliced_replicas_compared_total", "Times that one of its replicas has had the same rows as a majority.", m.Comparisons.Load())
 	counter("spliced_replicas_diverged_total", "Times that one has not.", m.Divergences.Load())
+	counter("spliced_penalty_histories_lost_total", "Groups that an override has had go on without their older penalty history.", m.HistoriesLost.Load())
 	b := n.Breaches()
 	to.set("spliced_shards_unattended", "Shards that are not reading the chain, and whose channels this machine watches from its own disk.", nil, float64(b.Shards.Load()))
 	to.set("spliced_unattended_channels_unreadable", "Channels of theirs that it cannot decode, and so cannot watch.", nil, float64(b.Unreadable.Load()))

@@ -66,6 +66,9 @@ func (s *raftGroup) isFullCopy(machine int) bool {
 
 func (s *raftGroup) tickBackfill() {
 	b := &s.backfill
+	if b.failures > 0 && s.lacksHistory() && s.ticks%noticeTicks == 0 { // for historyIsLost
+		s.questionOthers()
+	}
 	waited := s.ticks - b.askedAt
 	switch {
 	case !b.asking:
@@ -137,16 +140,42 @@ func (s *raftGroup) storeHistory() {
 		b.giveUp()
 		return
 	}
-	b.asking, b.held, b.storing = false, nil, true
 	s.core.Meter.BackfilledBytes.Add(int64(len(p.Rows)))
+	s.saveHistory(p)
+}
+
+func (s *raftGroup) saveHistory(p *historyPiece) {
+	b := &s.backfill
+	b.asking, b.held, b.storing = false, nil, true
 	rows := s.data.Backfill(p.Rows, p.Next)
 	s.core.background(rows.Save, func() {
 		rows.Release()
-		if b.storing = false; p.Next == nil && !s.lacksHistory() {
+		if b.storing = false; p.Next == nil && p.At != (position{}) && !s.lacksHistory() {
 			s.core.Log.Info("copied a group's penalty history", "group", s.id)
 		}
 		s.requestHistory()
 	})
+}
+
+// historyIsLost reports whether this replica lacks the history, and every other member has just said that it has none to give.
+// One that is silent may have it.
+func (s *raftGroup) historyIsLost() bool {
+	return s.lacksHistory() && s.member() && !s.backfill.storing && !s.replacing && !slices.ContainsFunc(s.membership.Members(), func(machine int) bool {
+		r := s.lastReport(machine, conditionTicks)
+		return machine != s.core.Self && (r == nil || r.Last.Index > 0 && !r.LacksHistory)
+	})
+}
+
+// forgoHistory takes an override as the operator's word to go on without a history that is lost. It reports whether it has.
+// The secrets still punish a cheat's balance and second stages. A backup would close every channel.
+func (s *raftGroup) forgoHistory() bool {
+	if !s.historyIsLost() {
+		return false
+	}
+	s.core.Meter.HistoriesLost.Add(1)
+	s.core.Log.Error("going on without a group's older penalty history; the HTLCs of its old revoked commitments cannot be punished directly", "group", s.id)
+	s.saveHistory(new(historyPiece))
+	return true
 }
 
 // descendsFrom reports whether another replica's applied entry is in this one's past, given that its index is. An override may have passed over it.

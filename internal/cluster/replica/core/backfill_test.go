@@ -276,3 +276,37 @@ func TestNoHistoryComesFromRecordsThatWereOverruled(t *testing.T) {
 	w.intercept = nil
 	w.requireSameRows()
 }
+
+func TestAnOverrideGoesOnWithoutAHistoryThatIsLost(t *testing.T) {
+	w := withHistory(t, 1)
+	w.expectedError = "going on without a group's older penalty history; the HTLCs of its old revoked commitments cannot be punished directly"
+	w.withholdHistory()
+	m := w.machines[2]
+	m.restartEmpty()
+	m.awaitEarlyVote()
+	w.churn()
+	override := func(machines ...*machine) {
+		for _, each := range machines {
+			each.life.Resume(core.Do(func(c *core.Core) { c.Override(w.groups[0].id) }))
+		}
+		w.run(15*time.Second, nil)
+	}
+	override(m)
+	require.True(t, m.status().LacksHistory, "the backfill is only slow")
+	w.machines[0].crash()
+	w.machines[1].restartEmpty()
+	w.intercept = nil
+	w.run(15*time.Second, nil)
+	override(m, w.machines[1])
+	require.True(t, m.status().LacksHistory, "the absent machine has it")
+
+	w.machines[0].restartEmpty()
+	w.run(15*time.Second, nil)
+	require.Contains(t, m.status().Reason, "no machine has this group's older penalty history")
+	require.True(t, m.status().Blocked)
+	w.groups[0].lostHistory = true
+	override(w.machines...)
+	require.True(t, w.reads(0, time.Minute))
+	w.requireSameRows()
+	require.Equal(t, 1, w.seen[w.expectedError])
+}

@@ -129,13 +129,8 @@ func (s *raftGroup) contested() bool {
 
 // tickVerdict keeps the reports fresh that overruleVerdict needs.
 func (s *raftGroup) tickVerdict() {
-	if !s.contested() {
-		return
-	}
-	for _, machine := range s.membership.Members() {
-		if machine != s.core.Self {
-			s.enquire(machine)
-		}
+	if s.contested() && s.ticks%noticeTicks == 0 {
+		s.questionOthers()
 	}
 }
 

@@ -33,7 +33,7 @@ func (s *raftGroup) onHeartbeat(from int, m *raftMessage) {
 	if m.Commit > s.log.lastIndex() {
 		// The leader remembers an acknowledgement that this disk does not. Only an override lets such
 		// a replica in.
-		s.copyFrom(from, position{})
+		s.copyFrom(from, goal{source: from})
 		return
 	}
 	s.post(from, raftMessage{Kind: heartbeatReply, Term: s.term})

@@ -42,6 +42,8 @@ type truth struct {
 	membership                        core.Membership            // the newest
 	// nextRecord and everywhere are what Replication said in the last Step.
 	nextRecord, everywhere uint64
+	// lostHistory says that the operator has given some of the penalty history up.
+	lostHistory bool
 }
 
 func (tr *truth) sawMembership(membership core.Membership) {
@@ -86,7 +88,7 @@ func (tr *truth) start(env group.Env) group.App {
 			return true
 		})
 	}
-	if h := l.head(); contents != h.Contents {
+	if h := l.head(); contents != h.Contents && !tr.lostHistory {
 		tr.t.Fatalf("group %v starts at record %d with the wrong keys", tr.id, h.Length)
 	}
 	tr.seen["leaderships"]++

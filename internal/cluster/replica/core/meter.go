@@ -34,6 +34,8 @@ type Meter struct {
 	Comparisons, Divergences atomic.Int64
 	// BackfilledBytes counts the penalty history that replicas have copied after they joined.
 	BackfilledBytes atomic.Int64
+	// HistoriesLost counts the groups that an override has had go on without their older penalty history.
+	HistoriesLost atomic.Int64
 	// ScrubbedBytes counts what has been read only to check it.
 	ScrubbedBytes atomic.Int64
 }

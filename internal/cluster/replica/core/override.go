@@ -22,9 +22,10 @@ func (c *Core) Override(id GroupID) bool {
 	if s.overruleVerdict() {
 		return true
 	}
+	forgone := s.forgoHistory()
 	needsSidelined := s.state != outside && s.withoutSay() != Nobody && (s.leader == Nobody || s.stalled() || s.lonely())
 	if s.polling == nil && !needsSidelined {
-		return false
+		return forgone
 	}
 	c.Log.Warn("the operator has overridden the restart rule", "group", id, "reason", r.status().Reason)
 	if s.polling == nil {

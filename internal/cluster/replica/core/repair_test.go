@@ -162,3 +162,38 @@ func TestAReplicaIsNotDiscardedWhileCommitsRestOnIt(t *testing.T) {
 		require.True(t, w.run(time.Minute, victim.repaired))
 	}
 }
+
+// Machine 3 is too far behind for the log, and machine 0 is damaged. With machine 2 gone, nothing is committed until machine 3 is back.
+func TestADamagedReplicaKeepsNoOtherOut(t *testing.T) {
+	for name, c := range map[string]struct{ restarts, damagedIsAhead bool }{
+		"after a restart": {true, false}, "after a restart, if only it has the last entries": {true, true}, "after a partition": {false, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := wide(t, 1, 4)
+			w.retain = 16 << 10
+			for _, m := range w.machines {
+				m.restartOn(m.copyDisk())
+				require.True(t, w.run(20*time.Second, w.whole))
+			}
+			w.steer(core.MoveLead, w.machines[0].status().Leader, 0)
+			w.run(2*time.Second, nil)
+			require.Equal(t, core.Leader, w.machines[0].status().Role)
+			w.isolate(3)
+			w.churn()
+			w.machines[2].crash()
+			if c.damagedIsAhead {
+				w.isolate(0)
+				w.call(w.machines[0], w.groups[0], &write{1})
+				w.run(50*time.Millisecond, nil)
+				require.Greater(t, w.machines[0].status().Last, w.machines[1].status().Last)
+			}
+			w.machines[0].rot()
+			w.run(5*time.Second, nil)
+			if c.restarts {
+				w.machines[3].restartOn(w.machines[3].copyDisk())
+			}
+			clear(w.cut)
+			require.True(t, w.reads(1, time.Minute), w.machines[3].status().Reason)
+		})
+	}
+}

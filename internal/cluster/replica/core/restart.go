@@ -1,6 +1,9 @@
 package core
 
-import "harborlane.example/spliced/internal/cluster/replica/core/rejoin"
+import (
+	"harborlane.example/spliced/internal/base/format"
+	"harborlane.example/spliced/internal/cluster/replica/core/rejoin"
+)
 
 // A replica that has started polls the other members, until package rejoin lets it into Raft.
 
@@ -28,13 +31,21 @@ func (s *raftGroup) question(machine int, nonce uint64) {
 	s.tell(machine, pollPacket, &rejoin.Question{Nonce: nonce, Lineage: s.core.lineage()})
 }
 
+func (s *raftGroup) questionOthers() {
+	for _, machine := range s.membership.Members() {
+		if machine != s.core.Self {
+			s.question(machine, 0)
+		}
+	}
+}
+
 func (s *raftGroup) report(nonce uint64) *rejoin.Report {
 	return &rejoin.Report{
 		Nonce: nonce, Term: s.term, Last: s.log.last(), Blank: s.blank(),
 		Copied: s.core.Copied && !s.fresh(), Stale: s.core.Stale && !s.caughtUp && !s.fresh(),
 		Floor: s.floor, Joined: s.trusted, Led: s.leader != Nobody, Settled: s.settled(), Condition: s.condition(),
 		Retiring: s.retiring, Heard: s.heard(), DoubtsSideline: s.doubtsSideline(), Lineage: s.core.lineage(),
-		Overridden: s.override != nil, LacksHistory: s.lacksHistory(),
+		Overridden: s.override != nil, LacksHistory: s.lacksHistory(), Unsound: s.unsound() && format.Has(format.UnsoundReports),
 	}
 }
 
@@ -99,8 +110,7 @@ func (s *raftGroup) decide() {
 		s.waive()
 	}
 	if d.Source != s.core.Self {
-		s.copyFrom(d.Source, d.Best)
-		s.copying.term, s.copying.eager, s.copying.unlabels = d.Term, s.eager(d.Led), d.Unlabels
+		s.copyFrom(d.RowsFrom, goal{source: d.Source, atLeast: d.Best, term: d.Term, eager: s.eager(d.Led), unlabels: d.Unlabels})
 		return
 	}
 	s.leave()

@@ -105,6 +105,10 @@ func (r *replica) status() Status {
 	if status.LacksHistory && status.Reason == "" {
 		status.Reason = "this machine votes, but does not lead until it has copied the penalty history from one that has all of it"
 	}
+	if status.LacksHistory && s.historyIsLost() {
+		status.Reason = "no machine has this group's older penalty history; start one on a disk that has it, or override on this machine to go on without it"
+		status.Blocked = true
+	}
 	status.Damaged = r.damaged() && status.Role != Elsewhere
 	if status.Damaged && !status.Blocked {
 		status.Reason = "this machine's copy is damaged, and is replaced once the other machines of all its damaged groups are running and in step"

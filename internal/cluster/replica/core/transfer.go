@@ -1,6 +1,7 @@
 package core
 
 import (
+	"harborlane.example/spliced/internal/cluster/replica/core/rejoin"
 	"harborlane.example/spliced/internal/cluster/store"
 )
 
@@ -59,17 +60,23 @@ type piece struct {
 	LacksHistory bool `cbor:"12,keyasint,omitzero"`
 }
 
-// copying is the receiving end.
-type copying struct {
-	from   int
-	fetch  fetch
-	origin uint64
-	// The restart rule's findings: the copy must reach atLeast, and the replica then starts at term.
+// goal has the restart rule's findings, if it has made any: the log must reach atLeast, and the replica then starts at term.
+type goal struct {
+	// source has that log. A copy from another machine may fall short, and is then followed by one from there.
+	source  int
 	atLeast position
 	term    uint64
 	eager   bool
 	// unlabels says that the replica's own term is a backup's label, which goes with the backup's rows.
 	unlabels bool
+}
+
+// copying is the receiving end.
+type copying struct {
+	from   int
+	fetch  fetch
+	origin uint64
+	goal
 	// A long copy is queued until it has a turn.
 	queued, hasTurn bool
 
@@ -92,19 +99,20 @@ func (s *raftGroup) onBehind(from int, b *behind) error {
 		return nil
 	}
 	if s.applied < b.Base.Index && !s.log.holds(b.Base) && s.core.longCopies < maxLongCopies {
-		s.copyFrom(from, position{})
+		reportOf := func(machine int) *rejoin.Report { return s.lastReport(machine, conditionTicks) }
+		s.copyFrom(rejoin.RowsFrom(from, s.log.last(), s.membership.Members(), reportOf), goal{source: from})
 	}
 	return nil
 }
 
-func (s *raftGroup) copyFrom(machine int, atLeast position) {
+func (s *raftGroup) copyFrom(machine int, to goal) {
 	s.leave()
 	last, applied := s.log.last(), s.log.at(s.applied)
 	c := s.interrupted
 	if c == nil || c.from != machine || c.fetch.Last != last || c.fetch.Applied != applied {
 		c = &copying{from: machine, fetch: fetch{Nonce: s.core.rand.Uint64(), Last: last, Applied: applied, Brief: !s.trusted, DefersHistory: s.mayDeferHistory()}}
 	}
-	s.copying, s.interrupted, c.atLeast, c.idle = c, nil, atLeast, 0
+	s.copying, s.interrupted, c.goal, c.idle = c, nil, to, 0
 	if c.fetch.Brief {
 		s.fetchPiece()
 	} else {
@@ -211,6 +219,7 @@ func (s *raftGroup) takePiece(p *piece) {
 		}
 		return
 	case p.Refused || p.Number > 0 && p.Origin != c.origin: // A repeated first request can make the source start again.
+		s.questionOthers() // Or it is unsound, and the next copy must come from another.
 		s.abandonCopy()
 		return
 	case p.Fork != nil && c.fetch.Applied.Compare(*p.Fork) > 0:
@@ -259,7 +268,8 @@ func (s *raftGroup) install(final *piece) {
 	if n := len(c.entries); n > 0 {
 		last = position{Term: c.entries[n-1].Term, Index: after.Index + uint64(n)}
 	}
-	if last.Compare(s.log.last()) <= 0 || last.Compare(c.atLeast) < 0 {
+	short := last.Compare(c.atLeast) < 0
+	if last.Compare(s.log.last()) <= 0 || short && c.from == c.source {
 		s.abandonCopy()
 		return
 	}
@@ -274,19 +284,22 @@ func (s *raftGroup) install(final *piece) {
 	if c.unlabels {
 		s.term = 0
 	}
-	s.term = max(s.term, c.term, last.Term)
-	join := s.still(func() { s.join(c.eager) })
+	s.term = max(s.term, last.Term)
+	proceed := s.still(func() { s.copyFrom(c.source, c.goal) })
+	if !short {
+		s.term, proceed = max(s.term, c.term), s.still(func() { s.join(c.eager) })
+	}
 	if final.Snapshot {
 		s.core.Log.Info("copied a group's state", "group", s.id, "from", c.from, "bytes", c.bytes)
 		if final.LacksHistory {
 			c.state.LacksHistory(after.Term, after.Index)
 		}
-		s.replaceState(c.state, after, c.entries, join)
+		s.replaceState(c.state, after, c.entries, proceed)
 		return
 	}
 	s.append(after.Index, c.entries, final.Commit)
 	s.applyTo(final.Commit)
-	s.whenFlushed(join)
+	s.whenFlushed(proceed)
 	s.adopt()
 }
 

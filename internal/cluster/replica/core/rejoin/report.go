@@ -51,6 +51,8 @@ type Report struct {
 	Overridden bool `cbor:"19,keyasint,omitzero"`
 	// LacksHistory says that the sender has yet to backfill its penalty history.
 	LacksHistory bool `cbor:"20,keyasint,omitzero"`
+	// Unsound says that it gives its entries to others, and not its rows. It needs format.UnsoundReports.
+	Unsound bool `cbor:"21,keyasint,omitzero"`
 }
 
 // Condition is what speaks against a machine as a leader. The zero value is nothing.

@@ -65,6 +65,8 @@ type Decision struct {
 	// Source has the log to take, which reaches Best. It may be this machine.
 	Source int
 	Best   terms.Position
+	// RowsFrom is the member to copy first. It is Source unless that is unsound, and may then lack the last entries.
+	RowsFrom int
 	// Led says that some member knows a leader.
 	Led bool
 	// Without is a silent member that the rule has done without, or Nobody.
@@ -101,12 +103,26 @@ func (s *Rule) Decide() (d Decision, ok bool) {
 			d.Source = machine
 		}
 	}
+	d.RowsFrom = RowsFrom(d.Source, s.Own.Last, s.Membership.Members(), func(machine int) *Report { return p.reports[machine] })
 	if s.obstacle() != "" {
 		d.Overruled, d.Term = true, d.Term+terms.Overruled(s.leapFrom(d.Term, d.Best))
 	} else if s.mayHaveLost() {
 		d.Doubtful, d.Term = s.doubtful(), d.Term+s.leapFrom(d.Term, d.Best)
 	}
 	return d, true
+}
+
+// RowsFrom returns the source of a log, unless that is unsound and a sound member is ahead of our own. It then returns the best of those.
+func RowsFrom(source int, own terms.Position, members []int, reportOf func(machine int) *Report) int {
+	if r := reportOf(source); r == nil || !r.Unsound {
+		return source
+	}
+	for _, machine := range members {
+		if r := reportOf(machine); r != nil && !r.Unsound && r.Last.Compare(own) > 0 {
+			source, own = machine, r.Last
+		}
+	}
+	return source
 }
 
 // obstacle says why the rule cannot be met yet, if it cannot.

@@ -35,7 +35,7 @@ func TestAReplicaTakesTheBestLogAndTheHighestTerm(t *testing.T) {
 	candidate.Term = 7
 	d, ok := polled(&Report{Blank: true}, candidate, holding(9)).Decide()
 	require.True(t, ok)
-	require.Equal(t, Decision{Term: 7, Source: 2, Best: holding(9).Last, Without: quorum.Nobody}, d)
+	require.Equal(t, Decision{Term: 7, Source: 2, Best: holding(9).Last, RowsFrom: 2, Without: quorum.Nobody}, d)
 }
 
 func TestAReplicaWaits(t *testing.T) {
