@@ -48,6 +48,8 @@ type damage struct {
 	tolerated atomic.Bool
 	// span holds all the damage that has been found and not excised. It is nil if there is none.
 	span atomic.Pointer[span]
+	// compactionFailed has the next one rest first.
+	compactionFailed atomic.Bool
 	// writing is held for reading by each write, and for writing by Excise.
 	writing sync.RWMutex
 
@@ -141,6 +143,13 @@ func (d *damage) add(s span) {
 	d.span.Store(&s)
 }
 
+// met reports whether there is any damage, located or not.
+func (d *damage) met() bool {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return d.span.Load() != nil || len(d.reported) > 0
+}
+
 func (db *DB) onCorruption(info pebble.DataCorruptionInfo) {
 	d := &db.damage
 	if !d.tolerated.Load() {
@@ -154,11 +163,12 @@ func (db *DB) onCorruption(info pebble.DataCorruptionInfo) {
 	}
 }
 
-// onBackgroundError lets pebble go on after a compaction has met damage. It avoids that table for a while.
+// onBackgroundError lets pebble go on after a compaction has met damage. It avoids that table for a while, unless it is in level 0.
 func (db *DB) onBackgroundError(err error) {
 	if !db.tolerates(err) {
 		db.abandon(err)
 	}
+	db.damage.compactionFailed.Store(true)
 }
 
 // Damaged reports whether the group's reads may have missed keys. It stays true until Excise.

@@ -257,3 +257,23 @@ func TestATableThatHasBeenDeletedIsFoundAndCutOut(t *testing.T) {
 		require.True(t, r.whole(id))
 	}
 }
+
+func TestDamageInLevelZeroStallsNoWriteHoweverLongItsRepairWaits(t *testing.T) {
+	r, table := tabled(t)
+	f, err := os.OpenFile(table, os.O_WRONLY, 0)
+	require.NoError(t, err)
+	_, err = f.WriteAt([]byte("rot"), 20_000)
+	require.NoError(t, errors.Join(err, f.Close()))
+	require.True(t, r.scrub())
+	for range 80 {
+		r.fill(0)
+		require.NoError(t, r.db.Sync())
+	}
+	for _, id := range r.cutOut() {
+		r.fill(int(id))
+	}
+	require.NoError(t, r.db.Sync())
+	for id := range r.groups {
+		require.True(t, r.whole(id))
+	}
+}

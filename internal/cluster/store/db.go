@@ -9,6 +9,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"math"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -82,7 +83,7 @@ func openDB(fs vfs.FS, dir string, cacheBytes int64, mode openMode) (*DB, error)
 		MaxOpenFiles:       descriptors.Ours().Store,
 		// Every compaction costs flushes that the log would have to queue behind.
 		L0CompactionThreshold: 8,
-		L0StopWritesThreshold: 64,
+		L0StopWritesThreshold: math.MaxInt32, // See awaitCompaction.
 		Logger:                pebbleLogger{db},
 		EventListener: &pebble.EventListener{
 			BackgroundError: db.onBackgroundError,
@@ -211,6 +212,7 @@ func (db *DB) writeSized(size int, fill func(*pebble.Batch) error) error {
 	db.damage.writing.RLock()
 	defer db.damage.writing.RUnlock()
 	return db.await(func() error {
+		db.awaitCompaction()
 		b := db.pebble.NewBatchWithSize(size)
 		defer b.Close()
 		if err := errors.Join(fill(b), db.Err()); err != nil {
@@ -218,6 +220,16 @@ func (db *DB) writeSized(size int, fill func(*pebble.Batch) error) error {
 		}
 		return b.Commit(pebble.NoSync)
 	})
+}
+
+// mostSublevels is how far level 0 may get ahead of its compactions.
+const mostSublevels = 64
+
+// awaitCompaction takes the place of pebble's own stall, which would never end if level 0 had damage. Only writes can end that.
+func (db *DB) awaitCompaction() {
+	for db.Err() == nil && !db.damage.met() && db.pebble.Metrics().Levels[0].Sublevels >= mostSublevels {
+		time.Sleep(50 * time.Millisecond)
+	}
 }
 
 type pebbleLogger struct{ db *DB }

@@ -60,6 +60,9 @@ func restAfter(worked time.Duration, urgency float64) time.Duration {
 	return time.Duration(float64(min(worked, mostSlice)) * restPerWork * min(max(1-urgency, 0), 1))
 }
 
+// restAfterFailure keeps a compaction that meets damage from taking a core with its retries.
+const restAfterFailure = 250 * time.Millisecond
+
 // pacedFS paces pebble's own goroutines, at the one place where they call out.
 type pacedFS struct {
 	vfs.FS
@@ -69,8 +72,11 @@ type pacedFS struct {
 func (fs pacedFS) Unwrap() vfs.FS { return fs.FS }
 
 func (fs pacedFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
-	f, err := fs.FS.Create(name, category)
 	compaction := category == "pebble-compaction"
+	if compaction && fs.db.damage.compactionFailed.Swap(false) {
+		time.Sleep(restAfterFailure)
+	}
+	f, err := fs.FS.Create(name, category)
 	if err != nil || !compaction && category != "pebble-memtable-flush" {
 		return f, err
 	}
