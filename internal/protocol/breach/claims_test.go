@@ -13,6 +13,7 @@ import (
 	"harborlane.example/spliced/internal/contract/group/grouptest"
 	"harborlane.example/spliced/internal/contract/op"
 	"harborlane.example/spliced/internal/crypto/curve"
+	"harborlane.example/spliced/internal/lab/openbugs"
 	"harborlane.example/spliced/internal/lab/rig"
 	"harborlane.example/spliced/internal/protocol/breach"
 	"harborlane.example/spliced/internal/protocol/channel"
@@ -125,4 +126,13 @@ func TestAnHTLCIsClaimedWithAPreimageThatAnotherShardCannotDeliver(t *testing.T)
 	s.Run()
 	s.watch(2)
 	s.requireClaimed(commitment)
+}
+
+func TestOpenBugAPayeeThatKeepsItsChannelOpenIsNeverTimedOut(t *testing.T) {
+	s := newScene(t, rig.Options{})
+	s.holdTwo()
+	funding := s.other.View().Funding
+	s.stopHub()
+	s.watch(400)
+	openbugs.Expect(t, "unlisted-31", !s.Chain.Output(funding).Unspent, "a shard with no leader closes a channel whose offered HTLC has expired")
 }
