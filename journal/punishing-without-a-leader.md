@@ -29,6 +29,12 @@ fail every 5 s, and would reset the bids. So a new pass begins only a minute aft
 
 **Where it pays.** The wallet is another group, so a channel with no script yet pays the first change address, as a leader does when the wallet is silent. The books already knew that address. A Monitor did not count it as swept, and now does.
 
+**Bad blocks.** A replica with no leader cannot be repaired, and one bad block ended its list of channels ([grit-4](bugs/grit-4-one-bad-block-hides-channels-from-the-watch.md)).
+The first fix found the end of the damage by seeks that doubled and halved, and went on from there. It passed the tester's script. But pebble fails every seek in a bad block's range, even for a key that only an older table has.
+A test with one idle channel showed that a block of a small, recent table, with no channel's row in it, hid them all. So the store now reads each table by itself, from both ends of its damage, and merges them by sequence number.
+That can give an older version of a row, or mix two ages of one channel. A watch can bear that, since whatever it makes from them either is invalid or pays the hub. Nothing else may use it.
+It does not see what pebble has yet to flush, which is a few seconds' window on a machine that runs, and it loses what lies between two bad blocks of one table.
+
 **Claims.** A payer could close, wait, and take back a payment that the hub had passed on ([the bug](bugs/unlisted-31-a-shard-with-no-leader-claims-no-htlc.md)). A claim by preimage is as safe as a penalty, so `Punish` makes those too.
 The hard part is the preimage. The payee's shard may have it in a letter that cannot be delivered, or the payee may show it on chain. One could take any preimage with the right hash. But the hub may have failed a second HTLC of that hash, and would then keep a customer's money.
 So a preimage counts only if its letter or its offered HTLC names the incoming one. The letters are searched only while some close lacks a preimage, once for each block.

@@ -6,10 +6,9 @@
 
 **Cause.** The list of channels ended at the bad block, and the watch took it for the whole list.
 
-**Fix.** A failed read of a `store.Pinned` panics, as a row that cannot be decoded does. `eachChannel` then finds the end of the damage by seeks that double and halve, logs that range of aliases, counts it as unreadable, and goes on. An unreadable cursor is treated like an undecodable one. A bad block of penalty history costs only its HTLCs.
+**Fix.** A watch's rows are [salvaged](../punishing-without-a-leader.md): after a failed read the store reads each table by itself, and leaves out only the bad blocks. A machine that cannot start finds its groups in the same way.
+The watch logs the damage, and counts it as an unreadable channel. A cursor that is lost is treated like one that cannot be decoded.
 
-What is left: pebble cannot read any key in a bad block's range, even from an older table. A block of a small, recent table can span many channels. The alert fires then, and they are not watched.
+**Test.** `TestASalvageLosesOnlyTheRowsInABadBlock`, and `TestABadBlockWithTheCursorAndTheHistoryCostsNoPenaltyOnTheBalance`.
 
-**Test.** `TestABadBlockHidesOnlyTheChannelsThatHaveRowsInIt`, and `TestABadBlockOfHistoryOrWithTheCursorCostsNoPenaltyOnTheBalance`.
-
-**Cost.** Up to 128 seeks for each bad block, in each pass.
+**Cost.** Nothing without damage. With it, each read in the block's range opens the tables that overlap it.

@@ -12,6 +12,7 @@ import (
 	"harborlane.example/spliced/internal/app/config"
 	"harborlane.example/spliced/internal/chain"
 	"harborlane.example/spliced/internal/cluster/replica"
+	"harborlane.example/spliced/internal/cluster/store"
 	"harborlane.example/spliced/internal/contract/group"
 	"harborlane.example/spliced/internal/crypto/curve"
 	"harborlane.example/spliced/internal/protocol/breach"
@@ -100,6 +101,6 @@ func (r stoppedReplicas) Shards() (shards []group.Index) {
 
 func (stoppedReplicas) HasLeader(group.Index) bool { return false }
 
-func (r stoppedReplicas) Read(shard group.Index, read func(group.Reader, uint64)) {
-	r.disk.ReadReplica(replica.GroupID{Index: shard}, read)
+func (r stoppedReplicas) Read(shard group.Index, read func(breach.Rows, uint64)) {
+	r.disk.ReadReplica(replica.GroupID{Index: shard}, func(rows *store.Pinned, last uint64) { read(rows, last) })
 }

@@ -5,6 +5,7 @@ import (
 	"sync"
 	"time"
 
+	"harborlane.example/spliced/internal/cluster/store"
 	"harborlane.example/spliced/internal/contract/group"
 	"harborlane.example/spliced/internal/crypto/curve"
 	"harborlane.example/spliced/internal/protocol/breach"
@@ -53,6 +54,6 @@ func (r replicas) HasLeader(shard group.Index) bool {
 	return ok
 }
 
-func (r replicas) Read(shard group.Index, read func(rows group.Reader, last uint64)) {
-	r.node.cfg.Host.ReadReplica(r.running, r.node.groupID(shard), read)
+func (r replicas) Read(shard group.Index, read func(rows breach.Rows, last uint64)) {
+	r.node.cfg.Host.ReadReplica(r.running, r.node.groupID(shard), func(rows *store.Pinned, last uint64) { read(rows, last) })
 }

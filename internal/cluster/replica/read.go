@@ -5,12 +5,11 @@ import (
 
 	"harborlane.example/spliced/internal/cluster/replica/core"
 	"harborlane.example/spliced/internal/cluster/store"
-	"harborlane.example/spliced/internal/contract/group"
 )
 
 // ReadReplica passes read this machine's rows of a group, whether or not that has a leader, as Core.PinLog gives them. read runs
 // on the caller's goroutine, and holds up no group. It is not called if the machine has no replica, or stops first.
-func (h *Host) ReadReplica(ctx context.Context, id GroupID, read func(rows group.Reader, last uint64)) {
+func (h *Host) ReadReplica(ctx context.Context, id GroupID, read func(rows *store.Pinned, last uint64)) {
 	h.reading.RLock()
 	defer h.reading.RUnlock()
 	w := h.worker(id)

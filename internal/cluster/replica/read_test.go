@@ -5,7 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"harborlane.example/spliced/internal/contract/group"
+	"harborlane.example/spliced/internal/cluster/store"
 )
 
 // A replica stores that an entry is committed only with a later one, so a restart leaves its last entry unapplied.
@@ -22,7 +22,7 @@ func TestAReplicaWithNoLeaderShowsItsLastEntry(t *testing.T) {
 	holders := 0
 	for machine := range c.hosts {
 		c.start(machine)
-		c.hosts[machine].ReadReplica(t.Context(), shard(0), func(rows group.Reader, _ uint64) {
+		c.hosts[machine].ReadReplica(t.Context(), shard(0), func(rows *store.Pinned, _ uint64) {
 			if rows.Get(number(written-1)) != nil {
 				holders++
 			}

@@ -1,12 +1,12 @@
 package replica
 
 import (
+	"cmp"
 	"errors"
 
 	"harborlane.example/spliced/internal/cluster/replica/core"
 	"harborlane.example/spliced/internal/cluster/store"
 	"harborlane.example/spliced/internal/cluster/wal"
-	"harborlane.example/spliced/internal/contract/group"
 )
 
 // Stopped reads the replicas of a machine that is not running. It writes nothing, so it works on a full disk. It does
@@ -34,21 +34,22 @@ func OpenStopped(cfg Config) (*Stopped, error) {
 	if err != nil {
 		return nil, errors.Join(err, dir.Close())
 	}
-	s := &Stopped{dir: dir, db: db, core: core.New(core.Config{Self: cfg.Self, Machines: cfg.machines(), DB: db, Log: cfg.Log})}
+	s := &Stopped{Incomplete: db.SalvageMarks(), dir: dir, db: db, core: core.New(core.Config{Self: cfg.Self, Machines: cfg.machines(), DB: db, Log: cfg.Log})}
 	err = wal.Read(cfg.FS, dir.Log, func(record []byte) error {
 		change, err := core.DecodeChange(record)
 		if err != nil {
 			return err
 		}
-		return s.core.Replay(change)
+		s.Incomplete = cmp.Or(s.Incomplete, s.core.Replay(change)) // A group whose mark is old cannot go on, and the others can.
+		return nil
 	})
 	s.Groups = s.core.LoadAll()
-	s.Incomplete = errors.Join(err, db.Err())
+	s.Incomplete = errors.Join(s.Incomplete, err)
 	return s, nil
 }
 
 // ReadReplica is a Host's.
-func (s *Stopped) ReadReplica(id GroupID, read func(rows group.Reader, last uint64)) {
+func (s *Stopped) ReadReplica(id GroupID, read func(rows *store.Pinned, last uint64)) {
 	s.core.PinLog(id, func(rows *store.Pinned, last uint64) {
 		if rows != nil {
 			defer rows.Close()

@@ -78,11 +78,22 @@ func (db *DB) TolerateDamage() error {
 		}
 		return keys.Close()
 	})
-	for _, id := range db.Groups() {
+	for _, id := range d.markedGroups() {
 		d.groups[id] = true
 	}
 	d.tolerated.Store(err == nil)
 	return err
+}
+
+func (d *damage) markedGroups() (ids []uint64) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	for _, key := range slices.Sorted(maps.Keys(d.marks)) {
+		if key[0] == 'm' {
+			ids = append(ids, binary.BigEndian.Uint64([]byte(key[1:])))
+		}
+	}
+	return ids
 }
 
 func (db *DB) tolerates(err error) bool {

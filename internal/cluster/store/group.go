@@ -65,6 +65,9 @@ func (db *DB) Group(id uint64) (g *Group, mark []byte) {
 
 // Groups lists those that have had a checkpoint.
 func (db *DB) Groups() (ids []uint64) {
+	if db.damage.tolerated.Load() {
+		return db.damage.markedGroups()
+	}
 	marks, err := db.pebble.NewIter(&pebble.IterOptions{LowerBound: []byte{'m'}, UpperBound: []byte{'m' + 1}})
 	if err == nil {
 		for marks.First(); marks.Valid(); marks.Next() {

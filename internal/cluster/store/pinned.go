@@ -2,6 +2,7 @@ package store
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -15,6 +16,8 @@ import (
 type Pinned struct {
 	snapshot Snapshot
 	reading  bool
+	salvages bool
+	damage   error
 	// These are dropped once they have been sorted into the snapshot.
 	later         [][]byte
 	dirty, frozen *table
@@ -56,7 +59,7 @@ func (p *Pinned) Get(key []byte) (value []byte) {
 }
 
 // Scan is a Draft's. But nobody checks the DB after it, so a failed read panics with codec.ErrUnreadable, as
-// a row that cannot be decoded does. Other rows can still be read afterwards.
+// a row that cannot be decoded does, unless it is to Salvage.
 func (p *Pinned) Scan(prefix, from []byte, visit func(key, value []byte) bool) {
 	if bytes.Compare(from, prefix) < 0 {
 		from = prefix
@@ -65,13 +68,21 @@ func (p *Pinned) Scan(prefix, from []byte, visit func(key, value []byte) bool) {
 	c := p.snapshot.cursor.within(prefix)
 	defer c.close()
 	c.seek(from)
+	rest := bytes.Clone(from)
 	for {
-		if key, value := c.next(); value == nil || !bytes.HasPrefix(key, prefix) || !visit(key, value) {
+		key, value := c.next()
+		if value == nil || !bytes.HasPrefix(key, prefix) || !visit(key, value) {
 			break
 		}
+		rest = append(append(rest[:0], key...), 0)
 	}
-	if c.err != nil {
+	switch {
+	case c.err == nil:
+	case !p.salvages || p.snapshot.cursor.err != nil:
 		panic(fmt.Errorf("a stored %w: %w", codec.ErrUnreadable, c.err))
+	default:
+		p.damage = cmp.Or(p.damage, c.err)
+		p.salvageRest(prefix, rest, visit)
 	}
 }
 

@@ -2,7 +2,6 @@ package store
 
 import (
 	"bytes"
-	"context"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -84,10 +83,14 @@ func (db *DB) tables() (map[string][]pebble.SSTableInfo, error) {
 	levels, err := db.pebble.SSTables()
 	byPath := map[string][]pebble.SSTableInfo{}
 	for _, table := range slices.Concat(levels...) {
-		path := db.files.PathJoin(db.dir, table.BackingSSTNum.String()+tableSuffix)
+		path := db.pathOf(table)
 		byPath[path] = append(byPath[path], table)
 	}
 	return byPath, err
+}
+
+func (db *DB) pathOf(table pebble.SSTableInfo) string {
+	return db.files.PathJoin(db.dir, table.BackingSSTNum.String()+tableSuffix)
 }
 
 // stillHas is false of a table that was excised, or replaced by a compaction, while it was being checked.
@@ -99,22 +102,10 @@ func (db *DB) stillHas(path string, table pebble.SSTableInfo) bool {
 // check returns a span that holds all of a table's damage, or nil.
 func (s *Scrubber) check(path string, table pebble.SSTableInfo) (*span, error) {
 	whole := spanOf(table.Smallest.UserKey).join(spanOf(table.Largest.UserKey))
-	f, err := s.DB.files.Open(path)
+	r, err := s.DB.openTable(path, s.Pace)
 	if errors.Is(err, fs.ErrNotExist) || isDamage(err) {
 		return &whole, nil
 	} else if err != nil {
-		return nil, err
-	}
-	readable, err := sstable.NewSimpleReadable(pacedReads{f, s.Pace})
-	if err != nil {
-		return nil, errors.Join(err, f.Close())
-	}
-	r, err := sstable.NewReader(context.Background(), readable, s.DB.options.MakeReaderOptions())
-	if err != nil {
-		_ = readable.Close() // It was only read.
-		if isDamage(err) {
-			return &whole, nil
-		}
 		return nil, err
 	}
 	defer r.Close()

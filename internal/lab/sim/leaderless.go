@@ -64,7 +64,7 @@ func (r replicas) HasLeader(shard group.Index) bool {
 	return ok
 }
 
-func (r replicas) Read(shard group.Index, read func(group.Reader, uint64)) {
+func (r replicas) Read(shard group.Index, read func(breach.Rows, uint64)) {
 	r.core.PinLog(core.GroupID{Index: shard}, func(rows *store.Pinned, last uint64) {
 		if rows != nil {
 			defer rows.Close()

@@ -35,7 +35,14 @@ type Replicas interface {
 	Shards() []group.Index
 	HasLeader(shard group.Index) bool
 	// Read passes read the shard's rows, and the index of the last log entry in them. It does nothing if the machine has none.
-	Read(shard group.Index, read func(rows group.Reader, last uint64))
+	Read(shard group.Index, read func(rows Rows, last uint64))
+}
+
+// Rows go on past a bad block with what older blocks have, since a replica with no leader cannot be repaired.
+type Rows interface {
+	group.Reader
+	// Damage returns the first that they have gone past.
+	Damage() error
 }
 
 // Config is all that a Watcher can reach.
@@ -54,7 +61,7 @@ type Config struct {
 
 // Meter may be read from any goroutine.
 type Meter struct {
-	// Shards counts those that are being watched, and Unreadable their channels whose rows cannot be read or decoded. A damaged block counts as one.
+	// Shards counts those that are being watched, and Unreadable their channels whose rows cannot be decoded. A shard with a bad block adds one.
 	Shards, Unreadable atomic.Int64
 	// Breaches counts the revoked commitments for which a penalty has been published.
 	Breaches atomic.Int64
@@ -134,7 +141,7 @@ func (w *Watcher) suspect(index group.Index, s *shard) bool {
 	tip := w.Chain.Tip().Height
 	if tip-s.recorded > MaxLag && s.watch == nil { // A watch keeps it current.
 		s.recorded = tip // unless this machine has rows to judge by
-		w.Replicas.Read(index, func(rows group.Reader, _ uint64) {
+		w.Replicas.Read(index, func(rows Rows, _ uint64) {
 			if place := storedPlace(rows, w.Chain); place != nil {
 				s.recorded = place.Height
 			}
@@ -145,8 +152,8 @@ func (w *Watcher) suspect(index group.Index, s *shard) bool {
 
 // storedPlace returns the shard's cursor, or nil if it has none. For one that cannot be read, it goes back by
 // the longest delay that a commitment can have.
-func storedPlace(rows group.Reader, source chain.Source) (place *blockcursor.Place) {
-	if contain(func() { place = blockcursor.Stored(rows) }) != nil {
+func storedPlace(rows Rows, source chain.Source) (place *blockcursor.Place) {
+	if contain(func() { place = blockcursor.Stored(rows) }) != nil || place == nil && rows.Damage() != nil {
 		return &blockcursor.Place{Cursor: chain.Cursor{Height: max(0, source.Tip().Height-channel.PhoneDelay)}}
 	}
 	return place

@@ -3,7 +3,9 @@ package breach_test
 import (
 	"encoding/binary"
 	"log/slog"
+	"maps"
 	"slices"
+	"syscall"
 	"testing"
 	"time"
 
@@ -48,8 +50,8 @@ type scene struct {
 	published []*wire.MsgTx
 	// claims lets it publish those of HTLCs too.
 	claims bool
-	// bad has the blocks of the rows that cannot be read.
-	bad []badBlock
+	// damage is what has taken any rows that are missing.
+	damage error
 }
 
 func newScene(t *testing.T, o rig.Options) *scene {
@@ -62,10 +64,17 @@ func newScene(t *testing.T, o rig.Options) *scene {
 func (s *scene) Shards() []group.Index      { return []group.Index{s.shard} }
 func (s *scene) HasLeader(group.Index) bool { return s.led }
 
-func (s *scene) Read(_ group.Index, read func(group.Reader, uint64)) {
+func (s *scene) Read(_ group.Index, read func(breach.Rows, uint64)) {
 	s.reads++
-	read(damagedRows{s.rows, s.bad}, s.last)
+	read(salvaged{s.rows, s.damage}, s.last)
 }
+
+type salvaged struct {
+	grouptest.Store
+	damage error
+}
+
+func (s salvaged) Damage() error { return s.damage }
 
 func (s *scene) Broadcast(tx *wire.MsgTx, done func(error)) {
 	_, showsPreimage := bolt3.PreimageIn(tx.TxIn[0].Witness)
@@ -388,6 +397,25 @@ func TestAnUndecodableCursorStopsNoPenalty(t *testing.T) {
 	s.mine(revoked)
 	s.watch(1)
 	s.requirePunished(revoked)
+}
+
+func TestABadBlockWithTheCursorAndTheHistoryCostsNoPenaltyOnTheBalance(t *testing.T) {
+	s := newScene(t, rig.Options{})
+	gone := s.cheat.Hold(s.other, some)
+	s.Run()
+	revoked := s.cheat.Commitments()[0].Tx
+	gone.Settle()
+	gone.Succeeds()
+	s.revoke()
+	s.stopHub()
+	s.damage = syscall.EIO
+	maps.DeleteFunc(s.rows, func(key string, _ []byte) bool { return key < "I" })
+	s.mine(revoked)
+	s.watch(1)
+	require.Len(t, s.unspent(revoked), 2)
+	require.True(t, slices.ContainsFunc(s.unspent(revoked), isOfSome), "the HTLC is left")
+	require.EqualValues(t, 1, s.meter.Breaches.Load())
+	require.EqualValues(t, 1, s.meter.Unreadable.Load())
 }
 
 func TestAHealthyShardCostsOneReadInManyBlocks(t *testing.T) {

@@ -96,9 +96,9 @@ type beside struct {
 func (b beside) Shards() []group.Index            { return []group.Index{b.shard, b.index} }
 func (b beside) HasLeader(shard group.Index) bool { return shard == b.index }
 
-func (b beside) Read(shard group.Index, read func(group.Reader, uint64)) {
+func (b beside) Read(shard group.Index, read func(breach.Rows, uint64)) {
 	if shard == b.index {
-		read(rowsOf(b.led), 1)
+		read(salvaged{Store: rowsOf(b.led)}, 1)
 	} else {
 		b.scene.Read(shard, read)
 	}

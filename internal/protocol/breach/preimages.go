@@ -43,7 +43,7 @@ func (w *Watcher) passOnPreimages() {
 		}
 	}
 	for _, shard := range w.Replicas.Shards() {
-		w.Replicas.Read(shard, func(rows group.Reader, _ uint64) {
+		w.Replicas.Read(shard, func(rows Rows, _ uint64) {
 			if err := contain(func() { eachMailedPreimage(rows, offer) }); err != nil {
 				w.Log.Error("a shard's letters cannot be searched for preimages", "group", shard, "error", err)
 			}

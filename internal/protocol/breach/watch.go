@@ -33,8 +33,8 @@ type watch struct {
 	closes map[ln.ShortID]*closing
 	// unreadable has the channels that have caused a panic in this pass.
 	unreadable map[ln.ShortID]bool
-	// damaged has the first alias of each run that this pass could not list, and the channels whose history it could not read.
-	damaged map[ln.ShortID]bool
+	// damaged says that some rows have been in a bad block. Channels may be missing then, or lack their last secrets.
+	damaged bool
 	// recorded is the height of the cursor in the rows up to the entry seen.
 	recorded int32
 	seen     uint64
@@ -59,6 +59,18 @@ type closing struct {
 	due, reported, asks bool
 }
 
+// readOnly is the Store of a watch. A write would find no method, and panic.
+type readOnly struct {
+	group.Reader
+	writer
+}
+
+type writer interface {
+	Put(key, value []byte)
+	Create(key, value []byte)
+	Delete(key []byte)
+}
+
 func newWatch(cfg *Config, shard group.Index) *watch {
 	w := &watch{Config: cfg, shard: shard, closes: map[ln.ShortID]*closing{}}
 	w.env.Ring, w.env.Curve = cfg.Ring, cfg.Curve
@@ -69,7 +81,19 @@ func newWatch(cfg *Config, shard group.Index) *watch {
 func (w *watch) guards() bool { return w.pass != nil && len(w.pass.channels)+w.unwatched() > 0 }
 
 // unwatched is a lower bound on the channels that are not guarded in full.
-func (w *watch) unwatched() int { return len(w.unreadable) + len(w.damaged) }
+func (w *watch) unwatched() int {
+	if w.damaged {
+		return len(w.unreadable) + 1
+	}
+	return len(w.unreadable)
+}
+
+func (w *watch) noteDamage(rows Rows) {
+	if err := rows.Damage(); err != nil && !w.damaged {
+		w.damaged = true
+		w.Log.Error("the channels that have rows in a damaged block may not be watched for revoked commitments", "group", w.shard, "error", err)
+	}
+}
 
 func (w *watch) caughtUp() bool {
 	due := slices.ContainsFunc(slices.Collect(maps.Values(w.closes)), func(c *closing) bool { return c.due })
@@ -79,7 +103,8 @@ func (w *watch) caughtUp() bool {
 // step returns the height of the shard's stored cursor, or the tip if this machine has none.
 func (w *watch) step(now time.Time) (recorded int32) {
 	recorded = w.Chain.Tip().Height
-	w.Replicas.Read(w.shard, func(rows group.Reader, last uint64) {
+	w.Replicas.Read(w.shard, func(rows Rows, last uint64) {
+		defer w.noteDamage(rows)
 		if w.pass == nil || last != w.seen {
 			place := storedPlace(rows, w.Chain)
 			if place == nil {
@@ -88,10 +113,10 @@ func (w *watch) step(now time.Time) (recorded int32) {
 			w.recorded, w.seen = place.Height, last
 		}
 		recorded = w.recorded
-		w.env.Store = readOnly{Reader: rows, lostHistory: w.lostHistory}
+		w.env.Store = readOnly{Reader: rows}
 		defer func() { w.env.Store = nil }()
 		if w.needsPass(last, now) {
-			w.beginPass(last)
+			w.beginPass(rows, last)
 		}
 		w.readBlock()
 		w.punish(now)
@@ -104,28 +129,28 @@ func (w *watch) needsPass(last uint64, now time.Time) bool {
 	return p == nil || p.last != last && !p.reachedTip.IsZero() && now.Sub(p.reachedTip).Abs() >= restAfterPass
 }
 
-func (w *watch) beginPass(last uint64) {
-	guarded, place := w.guards(), storedPlace(w.env.Store, w.Chain)
+func (w *watch) beginPass(rows Rows, last uint64) {
+	guarded, place := w.guards(), storedPlace(rows, w.Chain)
 	// A penalty keeps its Monitor, and so its bids, unless a leader has read further and stored a newer one.
 	advanced := w.pass != nil && place.Height > w.pass.from.Height
 	maps.DeleteFunc(w.closes, func(_ ln.ShortID, c *closing) bool { return advanced || c.ClosedAs() != onchain.Revoked })
 	w.pass = &pass{last: last, from: place.Cursor, at: *place, channels: map[wire.OutPoint][]ln.ShortID{}}
-	w.unreadable, w.damaged = map[ln.ShortID]bool{}, map[ln.ShortID]bool{}
-	eachChannel(w.env.Store, func(alias ln.ShortID) { w.try(alias, func() { w.index(alias) }) }, func(first, last ln.ShortID, err error) {
-		w.damaged[first] = true
-		w.Log.Error("the channels in a damaged block cannot be watched for revoked commitments", "group", w.shard, "first", first, "last", last, "error", err)
-	})
+	w.unreadable = map[ln.ShortID]bool{}
+	var aliases []ln.ShortID
+	if err := contain(func() { aliases = channel.Aliases(w.env.Store) }); err != nil {
+		w.damaged = true
+		w.Log.Error("a shard's channels cannot be listed, so none is watched", "group", w.shard, "error", err)
+	}
+	for _, alias := range aliases {
+		w.try(alias, func() { w.index(alias) })
+	}
+	w.noteDamage(rows)
 	if !w.guards() {
 		w.pass.at = blockcursor.Place{Cursor: w.Chain.Tip()} // No earlier block can matter.
 	} else if !guarded {
 		w.Log.Warn("a shard is not reading the chain, so this machine watches its channels for revoked commitments", "group", w.shard, "from_height", place.Height+1)
 	}
 	w.ask(w.pass.at.Cursor)
-}
-
-func (w *watch) lostHistory(alias ln.ShortID, err error) {
-	w.damaged[alias] = true
-	w.Log.Error("some HTLCs of a revoked commitment may go unpunished", "group", w.shard, "channel", alias, "error", err)
 }
 
 func (w *watch) index(alias ln.ShortID) {

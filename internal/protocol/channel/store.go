@@ -102,16 +102,14 @@ func (c *Channel) archive() {
 }
 
 // Aliases lists a shard's live channels from their own rows. That is too slow for a hub.
-func Aliases(store group.Store) []ln.ShortID { return slices.Collect(AliasesFrom(store, 0)) }
-
-// AliasesFrom is Aliases for those from one on, in order. Its caller must not write.
-func AliasesFrom(rows group.Reader, first ln.ShortID) iter.Seq[ln.ShortID] {
-	return func(yield func(ln.ShortID) bool) {
-		rows.Scan([]byte(keyspace.Channels), aliasKey(keyspace.Channels, first), func(key, _ []byte) bool {
-			alias, _ := AliasOfKey(key)
-			return key[9] != slowKind || yield(alias)
-		})
-	}
+func Aliases(store group.Store) (aliases []ln.ShortID) {
+	store.Scan([]byte(keyspace.Channels), nil, func(key, _ []byte) bool {
+		if alias, _ := AliasOfKey(key); key[9] == slowKind {
+			aliases = append(aliases, alias)
+		}
+		return true
+	})
+	return aliases
 }
 
 // Decode reads a channel as it was last saved, or returns nil if it is closed or unknown. It draws no conclusions,

@@ -14,14 +14,18 @@ func (c *Core) LoadAll() []GroupID {
 // called from a Routine. The rows are nil unless this machine is a member, and has the penalty history.
 //
 // The last entries may never be committed. But a replica with no leader cannot tell which of them are, and those may
-// hold the newest revocations.
+// hold the newest revocations. Nor can it be repaired, so the rows are salvaged.
 func (c *Core) PinLog(id GroupID, deliver func(rows *store.Pinned, last uint64)) {
 	r := c.groups[id]
 	if r == nil || r.raft != nil && !r.raft.member() || r.lacksHistory() {
 		deliver(nil, 0)
 		return
 	}
-	r.whenBack(func() { deliver(r.data.Pin(r.unapplied(r.log.lastIndex())...), r.log.lastIndex()) })
+	r.whenBack(func() {
+		rows := r.data.Pin(r.unapplied(r.log.lastIndex())...)
+		rows.Salvage()
+		deliver(rows, r.log.lastIndex())
+	})
 }
 
 // unapplied returns the records that follow what is applied, up to an index.
