@@ -66,3 +66,6 @@ So a digest also has the count of those rows. A holed replica is set aside and k
 A verdict is no longer final when a majority has spoken, since the last digest may be the one that shows the hole. For the same reason a copy that has been set aside is cleared only once all have spoken.
 
 A hole that all replicas share cannot be found this way. The export's reconciliation shows it if it took rows of the ledger.
+
+`TestAReplicaWhoseRowsDifferKeepsThemAndDoesNotLead` once saw about 190 comparisons without a verdict. Its period is 300 ms, which is three heartbeats. An idle follower learns of a commit up to two heartbeats late, and may then wait for two other digests, so the next request can overtake its own.
+With fixed periods such a phase lasts for good. That cause is inferred, since the failure did not repeat. The period now varies by a quarter either way.

@@ -45,6 +45,8 @@ func (h *Host) keepComparing() {
 				ticker.Reset(h.cfg.CompareEvery)
 			}
 		case <-ticker.C:
+			// A fixed period could keep step with the heartbeats and the other machines, so that some digest is late every time.
+			ticker.Reset(h.cfg.CompareEvery*3/4 + rand.N(h.cfg.CompareEvery/2))
 			if next := h.leadAfter(last); next != nil {
 				last = next
 				h.worker(*next).Resume(core.Chore(func(c *core.Core) { c.Compare(*next) }))
