@@ -51,6 +51,8 @@ func (w *world) end() {
 	w.awaitAnnouncements()
 	if w.corner.leaderless {
 		w.cheatLeaderlessHub()
+	} else if w.corner.name == unclaimedCorner.name {
+		w.closeOnLeaderlessHub()
 	}
 	w.useAgain()
 	for _, c := range w.live() {

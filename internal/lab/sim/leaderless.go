@@ -131,10 +131,12 @@ func (w *world) descendsFromRevoked(at wire.OutPoint) bool {
 	})
 }
 
-// cheatLeaderlessHub leaves one machine of the hub, and has peers publish revoked commitments. That machine may be down at
-// first, so that it must replay its log and the blocks that it has missed. The wind-up then checks the hub's books.
-func (w *world) cheatLeaderlessHub() {
-	const outage = 60 * time.Second
+// leaderlessFor is how long the hub's other machines stay down.
+const leaderlessFor = 60 * time.Second
+
+// leaveOneMachine reports false if the hub is not sound. That machine may be down at first, so that it must replay its log
+// and the blocks that it has missed.
+func (w *world) leaveOneMachine() bool {
 	w.await(time.Minute, "the hub's machines must catch up", func() string {
 		if slices.ContainsFunc(w.hub.machines, func(m *machine) bool { return !m.whole() }) {
 			return "one has not"
@@ -142,16 +144,24 @@ func (w *world) cheatLeaderlessHub() {
 		return ""
 	})
 	if !w.hub.sound() {
-		return
+		return false
 	}
 	w.say("script", "THE HUB LOSES ITS LEADERS")
 	survivor := pick(w, w.hub.machines...)
 	for _, m := range w.hub.machines {
 		if m != survivor {
-			m.stopFor(outage)
+			m.stopFor(leaderlessFor)
 		} else if w.oneIn(2) {
-			m.stopFor(w.upTo(outage / 3))
+			m.stopFor(w.upTo(leaderlessFor / 3))
 		}
+	}
+	return true
+}
+
+// cheatLeaderlessHub has peers publish revoked commitments while the hub has one machine. The wind-up then checks the hub's books.
+func (w *world) cheatLeaderlessHub() {
+	if !w.leaveOneMachine() {
+		return
 	}
 	var cheats []*end
 	for _, c := range w.live() {
@@ -164,7 +174,7 @@ func (w *world) cheatLeaderlessHub() {
 		e.node.liar = true
 		e.node.leave()
 	}
-	w.sleep(outage - time.Second)
+	w.sleep(leaderlessFor - time.Second)
 	for _, e := range cheats {
 		e.checkPunishedWithoutLeader()
 	}

@@ -38,3 +38,19 @@ func TestAHubThatPunishesOnlyWithALeaderIsCaught(t *testing.T) {
 	})
 	require.Positive(t, caught)
 }
+
+func TestAHubWithNoLeaderClaimsTheForwardsThatItHasPaid(t *testing.T) {
+	t.Parallel()
+	for _, unguarded := range []bool{false, true} {
+		reached := 0
+		options := Options{Corner: "unclaimed", Without: Faults(), sabotage: func(w *world) { w.hub.unguarded = unguarded }}
+		RunMany(t.Context(), 1, 3, runtime.GOMAXPROCS(0), options, func(r Result) {
+			if reached += r.Counts["HTLCs claimed without a leader"]; r.Err != nil {
+				require.True(t, unguarded, "seed %d: %v", r.Seed, r.Err)
+				require.ErrorContains(t, r.Err, "can take it back, since the hub has no leader")
+				reached++
+			}
+		})
+		require.Positive(t, reached)
+	}
+}
