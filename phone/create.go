@@ -40,7 +40,8 @@ type Chain struct {
 	// any that it does. Each is ssl://HOST:PORT, followed for a self-signed certificate by # and its SHA-256 fingerprint.
 	Electrum, HubElectrum []string
 	// Vault, as KEY@HOST:PORT, keeps the node's encrypted state, so that [RestoreFromVault] can bring back its open channels.
-	// On mainnet it must be set, if only to [None]. VaultToken is from the vault's operator, and enrols a new wallet.
+	// On mainnet it must be set, if only to [None],
+	// except in a restore from a vault or a backup, which keeps the tower that the wallet had. VaultToken is from the vault's operator, and enrols a new wallet.
 	Vault, VaultToken string
 	// Tower, as KEY@HOST:PORT, punishes and claims for the node while that is off. On mainnet it must be set, if only to [None].
 	// TowerToken is from the tower's operator, and enrols each new channel.
@@ -51,6 +52,11 @@ type Chain struct {
 const None = config.Declined
 
 func (chain Chain) settings() (*config.Config, error) {
+	c := chain.config()
+	return c, c.CheckNew()
+}
+
+func (chain Chain) config() *config.Config {
 	c := config.DefaultOn(strings.TrimSpace(string(cmp.Or(chain.Network, Regtest))), config.Phone)
 	c.SignetChallenge = chain.SignetChallenge
 	c.Chain.URL, c.Chain.User, c.Chain.Password, c.Chain.CookieFile = chain.URL, chain.User, chain.Password, chain.CookieFile
@@ -59,7 +65,7 @@ func (chain Chain) settings() (*config.Config, error) {
 	c.Vault = config.Keeper{Address: chain.Vault, Token: chain.VaultToken}
 	c.Tower = config.Keeper{Address: chain.Tower, Token: chain.TowerToken}
 	c.Trim()
-	return c, c.CheckNew()
+	return c
 }
 
 // Create makes a new node in dir, which must be empty or absent. The program `spliced`
@@ -118,7 +124,7 @@ func createFenced(dir string, c *config.Config, secrets config.Secrets) error {
 // RestoreBackup is Restore from a file that the method Backup wrote. That also brings back the node's history, and lets it
 // punish commitments that were revoked by then. Its old channels close once the app calls Recover.
 func RestoreBackup[S Secret](dir string, chain Chain, secret S, file string) error {
-	c, secrets, err := prepare(chain, secret)
+	c, secrets, err := prepareWith(chain, secret, (*config.Config).CheckRestored)
 	if err != nil {
 		return err
 	}
@@ -135,9 +141,13 @@ func RestoreBackup[S Secret](dir string, chain Chain, secret S, file string) err
 
 // prepare checks what is to be written for a secret that the app keeps.
 func prepare[S Secret](chain Chain, secret S) (*config.Config, config.Secrets, error) {
-	c, settingsErr := chain.settings()
+	return prepareWith(chain, secret, (*config.Config).CheckNew)
+}
+
+func prepareWith[S Secret](chain Chain, secret S, check func(*config.Config) error) (*config.Config, config.Secrets, error) {
+	c := chain.config()
 	root, err := rootOf(secret)
 	secrets := config.NewSecrets(c.Consensus())
 	secrets.Seed, secrets.KeptElsewhere = root, true
-	return c, secrets, cmp.Or(err, keys.CheckRoot(root, c.Consensus()), settingsErr)
+	return c, secrets, cmp.Or(err, keys.CheckRoot(root, c.Consensus()), check(c))
 }

@@ -5,11 +5,13 @@ import (
 	"encoding/hex"
 	"encoding/json"
 	"fmt"
+	"io/fs"
 	"net/http"
 	"net/http/httptest"
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/btcsuite/btcd/chainhash/v2"
@@ -94,6 +96,17 @@ func (w *warded) open() *pb.Channel {
 	c, err := w.WaitOpen(w.ctx, w.channel)
 	require.NoError(w.T, err)
 	return c
+}
+
+// Declining one would drop the tower that the restored rows name.
+func TestARestoreOfAWalletsRowsOnMainnetNeedsNoTowerNamed(t *testing.T) {
+	chain := phone.Chain{Network: phone.Mainnet, URL: "http://127.0.0.1:1", Vault: phone.None}
+	phrase, dir := phone.Phrase{Words: strings.Repeat("abandon ", 23) + "art"}, t.TempDir()
+	require.ErrorContains(t, phone.CreateWith(dir, chain, phrase), "tower.address")
+	require.ErrorIs(t, phone.RestoreBackup(dir, chain, phrase, filepath.Join(dir, "absent")), fs.ErrNotExist)
+	_, err := phone.ReadVault(t.Context(), chain, phrase)
+	require.ErrorContains(t, err, "vault")
+	require.NotContains(t, err.Error(), "tower")
 }
 
 func TestAPhoneCanLeaveWhileItsTowerIsDown(t *testing.T) {

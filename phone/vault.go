@@ -57,7 +57,7 @@ func ReadVault[S Secret](ctx context.Context, chain Chain, secret S) (*VaultCopy
 }
 
 func openVault[S Secret](chain Chain, secret S) (*VaultCopy, error) {
-	c, secrets, err := prepare(chain, secret)
+	c, secrets, err := prepareWith(chain, secret, (*config.Config).CheckRestored)
 	if err != nil {
 		return nil, err
 	}

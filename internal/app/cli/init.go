@@ -246,7 +246,11 @@ func (p *plan) configs() ([]*config.Config, error) {
 			c.Peer.Listen = listen[i]
 		}
 		c.Trim()
-		if err := c.CheckNew(); err != nil {
+		check := c.CheckNew
+		if p.fromVault || p.fromBackup != "" {
+			check = c.CheckRestored
+		}
+		if err := check(); err != nil {
 			return nil, err
 		}
 		configs[i] = &c

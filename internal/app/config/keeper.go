@@ -55,10 +55,15 @@ func (c *Config) Unchosen() (open []Choice) {
 }
 
 // CheckNew is Check for a node that is about to be made.
-func (c *Config) CheckNew() error {
+func (c *Config) CheckNew() error { return c.checkChosen("") }
+
+// CheckRestored is CheckNew for one that gets its rows back, which name any tower that it had.
+func (c *Config) CheckRestored() error { return c.checkChosen("tower") }
+
+func (c *Config) checkChosen(optional string) error {
 	err := c.Check()
 	for _, s := range c.Unchosen() {
-		err = cmp.Or(err, expect(false, s.Section+".address",
+		err = cmp.Or(err, expect(s.Section == optional, s.Section+".address",
 			"is required for a new node on mainnet, because a %s %s; to do without one, set it to %q (--no-%s)", s.Section, s.Purpose, Declined, s.Section))
 	}
 	return err
