@@ -23,4 +23,6 @@ Then the real tower still forgot a channel. The lost table had its very first ba
 **What each does about a loss.** A vault that is behind declares a rollback, as before. It refuses a hole, since a wallet's next write would vouch for entries that are gone. The tower refuses both, because wallets would go on calling themselves guarded.
 A tower that cannot start guards nobody, so `tower accept-loss` lets it go on. That is a command and not a flag of `run`, which would stay in a unit file.
 
+**What a tester found.** The tower refused a `store` that had been restored as its manual says ([sounder-2](bugs/sounder-2-a-restored-tower-does-not-start.md)). And `accept-loss` let pebble delete sound tables whose marker was lost ([sounder-6](bugs/sounder-6-accept-loss-deletes-sound-tables.md)).
+
 **Cost.** One more flush for each group of writes, as a node of one machine pays for its receipts, and about 35 bytes in each batch.

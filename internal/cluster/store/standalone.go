@@ -33,9 +33,13 @@ type Loss uint8
 // The losses.
 const (
 	Whole Loss = iota
-	// Behind is a store as it was at an earlier time, and Holed one that never was.
+	// Behind is a store as it was at an earlier time. It is Restored if its files are copies, which somebody has put there.
+	Restored
 	Behind
+	// Holed is a store as it never was.
 	Holed
+	// unopenable is one whose files pebble would delete.
+	unopenable
 )
 
 // ErrLostWrites is in the error for a Loss that the caller does not accept.
@@ -82,6 +86,11 @@ func standaloneOptions(dir *Directory, own *pebble.Options) *pebble.Options {
 }
 
 func (s *Standalone) open(options *pebble.Options, accepted Loss) error {
+	if accepted == Holed {
+		if err := s.dir.replaceLostMarkers(options); err != nil {
+			return err
+		}
+	}
 	found, err := s.dir.inspectStandalone(options)
 	if err != nil {
 		return err
@@ -89,8 +98,8 @@ func (s *Standalone) open(options *pebble.Options, accepted Loss) error {
 	if s.Loss = found.loss; s.Loss > accepted {
 		return fmt.Errorf("%w: %s", ErrLostWrites, found.sign)
 	}
-	s.last, s.numbers = max(found.last(), found.receipted), found.numbers
-	if s.receipts, err = beginReceipts(s.dir, found.receipted); err != nil {
+	s.last, s.numbers = max(found.last(), found.receipt.number), found.numbers
+	if s.receipts, err = beginReceipts(s.dir, found.receipt.number); err != nil {
 		return err
 	}
 	if s.DB, err = pebble.Open(s.dir.State, options); err == nil && !found.founded {

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"math/rand/v2"
@@ -194,6 +195,24 @@ func TestALossIsFoundAtEachStartUntilItIsAccepted(t *testing.T) {
 		require.NoError(t, s.Close())
 	}
 	require.False(t, requireWholeOrRefused(t, files, 0, "none"))
+}
+
+func TestAcceptingALossAlwaysLeadsToAStoreThatStarts(t *testing.T) {
+	eachHarm(t, usedStandalone(t, 0, 3), func(harmed vfs.FS, harm string) {
+		before := pebblesFiles(t, harmed)
+		s, err := openStandalone(harmed, Holed)
+		if err != nil {
+			require.NotContains(t, harm, "marker")
+			require.Subset(t, pebblesFiles(t, harmed), before, harm)
+			require.NoError(t, harmed.RemoveAll(standalonePath))
+			s, err = openStandalone(harmed, Holed)
+		}
+		require.NoError(t, err, harm)
+		rows, err := s.countRows(t)
+		require.NoError(t, errors.Join(err, s.AcceptLoss(), s.Close()), harm)
+		require.True(t, rows == 9 || !strings.Contains(harm, "marker"), harm)
+		require.False(t, requireWholeOrRefused(t, harmed, rows, harm), harm)
+	})
 }
 
 func TestAPowerCutAnywhereInAStandalonesRunLosesNothing(t *testing.T) {

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -10,15 +11,16 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	logformat "github.com/cockroachdb/pebble/v2/record"
+	"github.com/cockroachdb/pebble/v2/vfs/atomicfs"
 )
 
 // standaloneFound is what a Standalone's files say before it is opened.
 type standaloneFound struct {
-	// numbers has those of the batches that are in the rows, in order, and receipted is the greatest in the receipts.
-	numbers   []uint64
-	receipted uint64
-	founded   bool
-	loss      Loss
+	// numbers has those of the batches that are in the rows, in order, and receipt is the latest.
+	numbers []uint64
+	receipt receipt
+	founded bool
+	loss    Loss
 	// sign tells the operator what shows the loss.
 	sign string
 }
@@ -39,23 +41,27 @@ func (f *standaloneFound) lost(loss Loss, sign string, args ...any) {
 // inspectStandalone only reads. Opened for writing, pebble would delete the tables that a damaged manifest no longer lists.
 func (d *Directory) inspectStandalone(options *pebble.Options) (found standaloneFound, err error) {
 	var hasReceipts bool
-	if found.receipted, hasReceipts, err = readReceipts(d); err != nil {
+	if found.receipt, hasReceipts, err = readReceipts(d); err != nil {
 		return found, err
 	}
 	options = options.Clone()
 	options.ReadOnly = true
 	db, err := pebble.Open(d.State, options)
+	behind := Behind
 	switch {
 	case errors.Is(err, pebble.ErrDBDoesNotExist):
 		err = d.inspectRemains(&found)
 	case err == nil:
+		if found.receipt.imprint != d.Imprint() {
+			behind = Restored
+		}
 		err = errors.Join(found.readNumbers(db), db.Close())
 		if err == nil && !hasReceipts {
 			err = d.inspectUnreceipted(&found)
 		}
 	}
-	if found.last() < found.receipted {
-		found.lost(Behind, "it ends at batch %d, and %d had been flushed", found.last(), found.receipted)
+	if found.last() < found.receipt.number {
+		found.lost(behind, "it ends at batch %d, and %d had been flushed", found.last(), found.receipt.number)
 	}
 	return found, err
 }
@@ -86,9 +92,32 @@ func (d *Directory) inspectRemains(found *standaloneFound) error {
 	}
 	logs, err := d.holdsFile(d.Log, ".log")
 	if tables || logs {
-		found.lost(Holed, "%s no longer names its manifest", d.State)
+		found.lost(unopenable, "%s no longer names its manifest", d.State)
 	}
 	return err
+}
+
+// replaceLostMarkers makes again the empty files that name pebble's manifest and its format, which some tools do not copy.
+func (d *Directory) replaceLostMarkers(options *pebble.Options) error {
+	names, err := d.files.List(d.State)
+	manifests := slices.DeleteFunc(names, func(name string) bool { return !strings.HasPrefix(name, "MANIFEST-") })
+	if err != nil || len(manifests) == 0 {
+		return err
+	}
+	newest := slices.MaxFunc(manifests, func(a, b string) int { return cmp.Or(cmp.Compare(len(a), len(b)), strings.Compare(a, b)) })
+	for name, value := range map[string]string{"manifest": newest, "format-version": options.FormatMajorVersion.String()} {
+		marker, found, err := atomicfs.LocateMarker(d.files, d.State, name)
+		if err != nil {
+			return err
+		}
+		if found == "" {
+			err = marker.Move(value)
+		}
+		if err := errors.Join(err, marker.Close()); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // inspectUnreceipted is for a store that 0.6.0 has left, or that was copied without its receipts. Only its files can vouch for it.

@@ -57,11 +57,17 @@ type Service struct {
 
 // Open makes the directory if need be. A new tower reads the blocks after the present tip.
 func Open(cfg Config) (*Service, error) {
-	disk, err := store.OpenStandalone(cfg.FS, cfg.Dir, &pebble.Options{CacheSize: cacheSize}, store.Whole)
+	disk, err := store.OpenStandalone(cfg.FS, cfg.Dir, &pebble.Options{CacheSize: cacheSize}, store.Restored)
 	if errors.Is(err, store.ErrLostWrites) {
 		return nil, fmt.Errorf("%w; put its files back, or run `splicekeeper tower accept-loss` to go on with what is left", err)
 	} else if err != nil {
 		return nil, err
+	}
+	if disk.Loss == store.Restored {
+		cfg.Log.Warn("the store has been restored from an older copy, so a wallet may not be guarded until it has next run")
+		if err := disk.AcceptLoss(); err != nil {
+			return nil, errors.Join(err, disk.Close())
+		}
 	}
 	s := &Service{cfg: cfg, disk: disk}
 	raise := func(event any) { s.events = append(s.events, event) }
@@ -75,7 +81,7 @@ func Open(cfg Config) (*Service, error) {
 func AcceptLoss(files vfs.FS, dir string) (lost bool, _ error) {
 	disk, err := store.OpenStandalone(files, dir, new(pebble.Options), store.Holed)
 	if err != nil {
-		return false, err
+		return false, fmt.Errorf("%w; if the tower is stopped and you have no backup, move that folder away and repeat this, to begin with no channels", err)
 	}
 	return disk.Loss != store.Whole, errors.Join(disk.AcceptLoss(), disk.Close())
 }

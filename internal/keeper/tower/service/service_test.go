@@ -1,9 +1,13 @@
 package service
 
 import (
+	"bytes"
 	"log/slog"
 	"math/rand/v2"
+	"os"
+	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -94,6 +98,29 @@ func TestATowerThatHasLostItsLogStartsOnlyOnceThatIsAccepted(t *testing.T) {
 		require.Equal(t, want, lost)
 	}
 	open(t, cfg.FS, cfg.Dir)
+}
+
+func TestATowerStartsOnARestoredStoreAndSaysSo(t *testing.T) {
+	var logged bytes.Buffer
+	backup := t.TempDir()
+	cfg := Config{
+		FS: vfs.Default, Dir: filepath.Join(t.TempDir(), "store"), Chain: simchain.New(time.Now()).Source(), Tokens: issuer, Raise: func(any) {},
+		Log: slog.New(slog.NewTextHandler(&logged, nil)),
+	}
+	run := func() {
+		s, err := Open(cfg)
+		require.NoError(t, err)
+		s.read()
+		require.NoError(t, s.Close())
+	}
+	run()
+	require.NoError(t, os.CopyFS(backup, os.DirFS(cfg.Dir)))
+	run()
+	require.NoError(t, os.Rename(cfg.Dir, cfg.Dir+".old"))
+	require.NoError(t, os.CopyFS(cfg.Dir, os.DirFS(backup)))
+	run()
+	run()
+	require.Equal(t, 1, strings.Count(logged.String(), "restored from an older copy"))
 }
 
 // outbox is a chain client with room for few transactions.
