@@ -83,6 +83,11 @@ groups:
         for: 5m
         labels: { severity: warn }
         annotations: { summary: "A machine cannot reach its freshness mark in the vault" }
+      - alert: SplicedServiceUnchosen
+        expr: spliced_services_unchosen > 0
+        for: 5m
+        labels: { severity: warn }
+        annotations: { summary: "A node on mainnet has neither named nor declined its vault or tower" }
       - alert: SplicedBehindTheChain
         expr: max by (job) (spliced_blocks_behind) > 2
         for: 10m

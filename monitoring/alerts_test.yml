@@ -14,6 +14,7 @@ tests:
       - { series: 'spliced_machine_unfit{job="spliced",instance="a",machine="1"}', values: 0x60 1x180 }
       - { series: 'spliced_chain_blind{job="spliced",instance="a",reason="stale"}', values: 0x60 1x180 }
       - { series: 'spliced_remote_mark_failing{job="spliced",instance="a"}', values: 0x60 1x180 }
+      - { series: 'spliced_services_unchosen{job="spliced",instance="a"}', values: 0x60 1x180 }
       - { series: 'spliced_blocks_behind{job="spliced",instance="a"}', values: 1x60 3x180 }
       - { series: 'spliced_recovery_needed{job="spliced",instance="a"}', values: 0x60 1x180 }
       - { series: 'spliced_channels_alarmed{job="spliced",instance="a"}', values: 0x60 1x180 }
@@ -58,7 +59,7 @@ tests:
         exp_samples: [{ labels: "{}", value: 0 }]
       - expr: count(count by (alertname) (ALERTS{alertstate="firing"}))
         eval_time: 230m
-        exp_samples: [{ labels: "{}", value: 36 }]
+        exp_samples: [{ labels: "{}", value: 37 }]
   # One machine is cut off, and then the leader that the others know commits nothing.
   - interval: 1m
     input_series:
