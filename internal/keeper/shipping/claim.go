@@ -100,7 +100,9 @@ func (s *Shipper) judge(answer *vault.Head) (*head, error) {
 	enrolling := !claim.Restored && !slices.ContainsFunc(s.gates[:], func(g *gate) bool { return g.journal.acked.Seq > 0 })
 	if answer.Position != (vault.Position{}) {
 		var err error
-		if h.header, err = s.crypt.headerOf(answer); err != nil {
+		if h.header, err = s.crypt.headerOf(answer); errors.Is(err, errLaterRelease) && !enrolling { // No directory goes back to an earlier format.
+			return nil, errSuperseded
+		} else if err != nil {
 			return nil, err
 		}
 		switch {

@@ -1,6 +1,7 @@
 package shipping
 
 import (
+	"encoding/binary"
 	"fmt"
 	"testing"
 
@@ -8,6 +9,7 @@ import (
 	"github.com/btcsuite/btcd/wire/v2"
 	"github.com/stretchr/testify/require"
 
+	"harborlane.example/spliced/internal/base/format"
 	"harborlane.example/spliced/internal/contract/group"
 	"harborlane.example/spliced/internal/contract/group/grouptest"
 	"harborlane.example/spliced/internal/contract/op"
@@ -141,6 +143,18 @@ func TestAForgedHeadCountsAsNoAnswer(t *testing.T) {
 	require.Equal(t, Detached, d.now().State)
 	_, err = b.read()
 	require.ErrorIs(t, err, ErrNotAuthentic)
+}
+
+func TestAHeadOfALaterFormatIsASuccessors(t *testing.T) {
+	b := newBench(t, 1)
+	d := b.enrolled()
+	nonce := make([]byte, d.crypt.aead.NonceSize())
+	later := d.crypt.aead.Seal(nonce, nonce, binary.BigEndian.AppendUint32(nil, uint32(format.Newest)+1), asHeader)
+	_, err := b.Call(t.Context(), &vault.Write{Entry: vault.Entry{After: b.mustRead().head.Position, Header: later}})
+	require.NoError(t, err)
+	d.emit(nil)
+	d.rest()
+	require.Equal(t, Superseded, d.now().State)
 }
 
 func TestARestoredNodeBeginsNothingUntilItsHubIsHeardOrGone(t *testing.T) {

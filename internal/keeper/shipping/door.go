@@ -113,6 +113,7 @@ func (g *gate) admitCall(c waitingCall) (_ *group.Call, until time.Time) {
 		refusal = op.Errorf(op.Conflict, "%s", s.describeTrouble())
 	case s.atQuota && frees:
 		s.afresh = true
+		s.poke(shard)
 	case s.state >= Detached:
 		refusal = op.Errorf(op.Unavailable, "%s", s.describeTrouble())
 	case s.state == Connecting:

@@ -78,6 +78,8 @@ type piece struct {
 // ErrNotAuthentic is for an entry that this seed did not write in that place.
 var ErrNotAuthentic = errors.New("the vault has given an entry that this wallet did not write")
 
+var errLaterRelease = errors.New("a later release has written this wallet's state")
+
 // The associated data keep a header from passing for a body.
 var asHeader, asBody = []byte("header"), []byte("body")
 
@@ -108,7 +110,7 @@ func (c crypt) decrypt(text, role []byte, into any) error {
 		return ErrNotAuthentic
 	}
 	if written := format.Number(binary.BigEndian.Uint32(plain)); written > format.Newest {
-		return fmt.Errorf("a later release has written this wallet's state, in format %d; upgrade this program", written)
+		return fmt.Errorf("%w, in format %d; upgrade this program", errLaterRelease, written)
 	}
 	return codec.Unmarshal(plain[4:], into)
 }

@@ -8,12 +8,15 @@ import (
 
 // overfill has the vault take no further entry, while the device has some for it.
 func (d *device) overfill() {
-	d.fill("row", 10)
+	const rows = 10
+	d.fill("row", rows)
 	d.rest()
-	d.vault.Quota.Bytes = d.mustRead().head.bytes
-	d.fill("row", 3)
-	d.rest()
-	require.Equal(d, Detached, d.now().State)
+	for plenty := d.vault.Quota.Bytes; d.now().State != Detached; d.rest() {
+		if d.vault.Quota.Bytes = d.mustRead().head.bytes; d.vault.Quota.Bytes < 2*rows*groups*maxSlice/4 { // The rows must fit by themselves.
+			d.vault.Quota.Bytes = plenty
+		}
+		d.fill("row", 1)
+	}
 }
 
 func TestAFullWalletLeavesItsVaultAndCanEnrolThereAgain(t *testing.T) {

@@ -34,9 +34,9 @@ func (h *head) nearQuota() bool { return h.Pass.Size > h.quota/4 }
 // full keeps an eighth of the quota, beside the room for a pass, for what is under way and for a pruning.
 func (h *head) full() bool {
 	if !h.Pass.sound() { // Nothing bounds the rows closely yet.
-		return h.bytes > h.quota/8*7
+		return h.bytes > h.quota/8*7 || h.stalled()
 	}
-	return h.mostRows() > h.quota/16*7
+	return h.mostRows() > h.quota/16*7 || h.stalled()
 }
 
 var errFull = op.Errorf(op.Unavailable, "the wallet is near its vault's quota, so it makes no invoice or payment; prune its history, or move to another vault")
@@ -53,9 +53,10 @@ func addsHistory(request any) bool {
 }
 
 // startAfresh gives up the entries of a wallet that has no room to finish its pass. That leaves it unprotected for a
-// while, so it takes the user's pruning, and is stored before the vault is written to.
-func (s *Shipper) startAfresh(h *head) {
-	h.Pass, s.acked = pass{}, acknowledged{}
+// while, so it takes the user's pruning, or entries of format 9, which protect nothing for sure. It is stored before the vault is written to.
+func (s *Shipper) startAfresh() {
+	s.dropSlices()
+	s.head.Pass, s.head.sent, s.head.fresh, s.mustWrite, s.acked = pass{}, 0, true, true, acknowledged{}
 	s.gates[shard].storeFirst()
 }
 
@@ -69,6 +70,8 @@ func (h *head) hurried() bool {
 // sliceSize is zero unless a slice is due.
 func (h *head) sliceSize() int {
 	switch {
+	case h.stalled():
+		return 0
 	case h.hurried():
 		return maxSlice
 	case h.Pass.Owed < minSlice:
@@ -77,8 +80,11 @@ func (h *head) sliceSize() int {
 	return min(h.Pass.Owed, maxSlice)
 }
 
-// cramped reports whether the next entry may not fit.
-func (r room) cramped() bool { return r.bytes+2*maxEntry > r.quota }
+// cramped reports whether a slice would take some of the last sixteenth of the quota, which is for records.
+func (r room) cramped() bool { return r.bytes+maxSlice > r.quota/16*15 }
+
+// stalled reports whether the pass cannot go on. The wallet keeps its peers for as long as its records fit.
+func (h *head) stalled() bool { return h.cramped() && h.Pass.Stale == nil }
 
 // exceeded reports whether the quota has been lowered, so that the rows may not fit by themselves.
 func (r room) exceeded() bool { return r.bytes > r.quota+maxEntry }

@@ -92,6 +92,35 @@ func TestOnlyAPruningHasAWalletThatItsVaultRefusesStartAfresh(t *testing.T) {
 	require.True(t, d.now().Sealed && d.held(b.mustRead()))
 }
 
+func TestAPassThatDoesNotFitNeverDetachesTheWallet(t *testing.T) {
+	for _, ofFormat9 := range []bool{true, false} {
+		b := newBench(t, 1)
+		d := b.enrolled()
+		d.fill("row", 40)
+		d.rest()
+		c := b.mustRead()
+		b.vault.Quota.Bytes = c.head.bytes + 300<<10
+		h := c.head.header
+		if h.Pass.Pruned = c.head.Number; ofFormat9 {
+			h.Pass = pass{Whole: h.Pass.Whole}
+		}
+		require.NoError(t, c.append(t.Context(), h, b.random))
+
+		d.restart()
+		d.rest()
+		left := d.emit(nil)
+		d.rest()
+		status := d.now()
+		require.True(t, *left && status.State == Attached && status.Sealed && status.Full, status)
+		require.True(t, d.held(b.mustRead()))
+		if !ofFormat9 {
+			require.True(t, b.mustRead().head.stalled(), "a sound copy is given up only at a pruning")
+			require.Equal(t, &op.Done{}, d.ask(&op.Prune{}))
+			require.True(t, d.now().Sealed && d.held(b.mustRead()) && !b.mustRead().head.stalled())
+		}
+	}
+}
+
 func TestALoweredQuotaCostsNoState(t *testing.T) {
 	b := newBench(t, 1)
 	d := b.enrolled()

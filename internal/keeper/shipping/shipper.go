@@ -14,6 +14,7 @@ package shipping
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"log/slog"
 	"slices"
@@ -22,6 +23,7 @@ import (
 
 	"harborlane.example/spliced/internal/bolt/keys"
 	"harborlane.example/spliced/internal/contract/group"
+	"harborlane.example/spliced/internal/keeper/link"
 	"harborlane.example/spliced/internal/keeper/vault"
 	"harborlane.example/spliced/internal/money/recovery"
 )
@@ -224,7 +226,7 @@ func (s *Shipper) describeTrouble() string {
 		return ""
 	case s.state == Superseded:
 		return "another device has taken over this wallet; to use it here, restore it afresh"
-	case s.atQuota:
+	case s.atQuota && errors.Is(s.trouble, link.OverQuota):
 		return fmt.Sprintf("the node cannot write to its vault: %v; prune its history, or move to another vault", s.trouble)
 	case s.trouble != nil:
 		return fmt.Sprintf("the node cannot write to its vault: %v", s.trouble)

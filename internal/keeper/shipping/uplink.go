@@ -45,7 +45,7 @@ type uplink struct {
 	// confirming does the same for a run's end, since the vault may have been restored after its last answer.
 	confirming bool
 	enrols     bool
-	// atQuota says that the last write has found the quota used up, and afresh that the user has pruned since.
+	// atQuota says that the last write has found no room for the pass, and afresh that its entries are therefore to go.
 	atQuota, afresh bool
 	// unansweredSince is zero while the vault owes no answer.
 	unansweredSince, retryAt, pollAt time.Time
@@ -61,6 +61,8 @@ type head struct {
 	sent int
 	// rolledBack is as the vault has said.
 	rolledBack bool
+	// fresh says that the next entry gives up all earlier ones.
+	fresh bool
 }
 
 // acknowledged is what the last acknowledged entry says. A seal no longer counts once an open entry has been sent.
@@ -95,6 +97,9 @@ func (s *Shipper) receive(now time.Time) {
 		default:
 			s.meet(now, f)
 		}
+	}
+	if s.afresh && s.flight == nil && s.head != nil && !s.head.fresh {
+		s.startAfresh()
 	}
 	if at := s.detachAt(); due(at, now.Add(-suspension)) { // The time in which the process did not run is not the vault's.
 		s.unansweredSince = now
@@ -143,15 +148,16 @@ func (s *Shipper) meet(now time.Time, f *flight) {
 	case err != nil:
 		s.fail(now, err)
 	default:
-		s.queue = slices.DeleteFunc(s.queue, func(i *item) bool { return i.slice != nil })
+		s.dropSlices()
 		s.head, s.judged, s.mustWrite, s.headOpen, s.enrols = h, true, true, false, false
-		if s.afresh {
-			s.startAfresh(h)
-		}
 		if f.next != nil { // A vault that turns every write away must not be called without a pause.
 			s.retryAt = now.Add(minRetry)
 		}
 	}
+}
+
+func (s *Shipper) dropSlices() {
+	s.queue = slices.DeleteFunc(s.queue, func(i *item) bool { return i.slice != nil })
 }
 
 // acknowledge also covers all earlier entries.
@@ -159,7 +165,9 @@ func (s *Shipper) acknowledge(now time.Time, f *flight) {
 	h := f.next
 	s.head, s.mustWrite, h.room = h, false, roomOf(f.answer)
 	s.acked = acknowledged{whole: h.Pass.sound(), protected: h.restorable(), sealed: h.Flag == sealed, nearQuota: h.nearQuota(), full: h.full()}
-	s.atQuota, s.afresh = false, false
+	s.atQuota = h.stalled() && !h.exceeded()
+	unmendable := s.atQuota && h.Pass.Whole != 0 && !h.Pass.sound()
+	s.afresh, h.fresh = s.afresh && !h.fresh || unmendable, false
 	s.headOpen = h.Flag == open && s.holdsRun(&h.header)
 	for i, g := range s.gates {
 		g.journal.acked = h.Positions[i]
