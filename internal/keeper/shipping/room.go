@@ -64,7 +64,8 @@ func (s *Shipper) startAfresh() {
 func (h *head) hurried() bool {
 	crowded := h.mostRows() > h.quota/8*3
 	frees := h.mostRows()-h.Pass.Size > max(h.quota/32, maxSlice) && h.Pass.Size < h.quota/2
-	return !h.Pass.sound() || crowded && (frees || h.Pass.Whole < h.Pass.Pruned)
+	pruned := h.Pass.Whole < h.Pass.Pruned
+	return !h.Pass.sound() || crowded && frees || pruned && (crowded || h.nearQuota())
 }
 
 // sliceSize is zero unless a slice is due.

@@ -70,6 +70,19 @@ func TestAFullWalletStaysAttachedAndAPruningMakesRoom(t *testing.T) {
 	}
 }
 
+func TestAPruningEndsTheAlarmOfAWalletThatIsNotFull(t *testing.T) {
+	b := newBench(t, 1)
+	b.vault.Quota.Bytes = 2 << 20
+	d := b.enrolled()
+	d.openShop()
+	for !d.now().NearQuota {
+		d.ask(&op.AddInvoice{})
+	}
+	b.vault.Quota.Bytes = b.mustRead().head.Pass.Size * 39 / 10 // just past the alarm
+	d.ask(&op.Prune{})
+	require.Empty(t, d.now().Alarm())
+}
+
 func TestOnlyAPruningHasAWalletThatItsVaultRefusesStartAfresh(t *testing.T) {
 	b := newBench(t, 1)
 	d := b.enrolled()
