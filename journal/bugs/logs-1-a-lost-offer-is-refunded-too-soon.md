@@ -15,9 +15,23 @@ The forward stays open until that output is spent for good, or until the payer's
 
 **Cost.** As in [tiller-2](tiller-2-a-restored-hub-loses-a-cancelled-forward.md), a payee that had settled with the lost state, and misses its claim's deadline, loses that payment. That is how seed 1066 now ends.
 
-**What is left.** The hub does not read the mempool for these outputs. So it still loses a forward if neither its timeout nor the payee's claim is mined before the payer's HTLC expires.
-
 **Tests:** `TestAHubTakesBackAnOfferThatOnlyThePayersShardKnowsOf` and `TestAHubRefundsNoLostOfferWhileItsPayeeCanStillClaimIt`.
 
 **A way round the fix (tfix-2).** The contest ended once any spend was three blocks deep. A claim's preimage reaches the forward by way of the shard of its hash, so a hub that read three blocks at once refunded the payer first. Now only our own timeout ends it.
 The first tests had two shards, so the hash's was always the payer's or the payee's. `TestAHubCollectsALostOfferWhoseClaimIsFinalBeforeItsPreimageIsBack` stops a third.
+
+## The claim in the mempool
+
+**How it showed.** The hub read the mempool only for outputs that were tied to an HTLC. So it still lost a forward if neither its timeout nor the payee's claim was mined before the payer's HTLC expired.
+
+**Fix** (`onchain/unminedclaims.go`). It reads the mempool for every output of an unread commitment that may be an offer, and before each such timeout. A claim whose script is the output's becomes a payout, as a mined one does.
+If our timeout is out, the payout waits for the payer's last call, and a timeout that wins after that makes a debt to the payee. Nothing new is stored.
+
+The lead named only outputs that the hub can time out. A payee that gives no terms, with a payer whose channel is stale too, lost the hub a forward in the same way, so those with no terms are read as well.
+
+**Wrong first.** We left the output to the payee only once the payer had paid. The look and the timeout come in one turn, so the hub then always sent a timeout against a claim that it had just seen.
+
+**Cost.** A look every 15 s for such a close, for up to 2,016 blocks. A lone unknown output is not read unless the point or an open forward is known, since a restored hub has thousands that are the peer's balance.
+So a forward can still be lost if it is the only output of a payee that gives no point, and the payer's channel is stale too.
+
+**Tests** are in `node_unminedclaims_test.go`. All but the one with a forged claim fail without the fix. The simulator has no new rule for it.

@@ -128,6 +128,10 @@ func (c *Monitor) keptForward(o *output) (KeptForward, bool) {
 			words = append(words, word)
 		}
 	}
+	if p := c.payoutOf(o); p != nil && len(words) == 0 { // its claim was never mined
+		hash := p.Preimage.Hash()
+		return KeptForward{hash, o.Amount.Msat(), o.SpentAt}, c.collectedPayouts(hash)
+	}
 	paid := c.paidAlike(short, o.Amount)
 	if len(words) <= paid || slices.ContainsFunc(words, func(word *PeerReport) bool { return !c.collectedWord(word) }) {
 		return KeptForward{}, false
@@ -144,13 +148,17 @@ func (c *Monitor) collectedWord(word *PeerReport) bool {
 	if i := c.namedBy(word); i != noHTLC {
 		return c.htlcOutputs()[i] == nil && c.collectedOffer(i)
 	}
-	// reportUnrecorded may have left the word to such an offer, and then none of the payouts is its own.
+	return c.collectedPayouts(word.Hash)
+}
+
+func (c *Monitor) collectedPayouts(hash ln.Hash) bool {
+	// reportUnrecorded may have left a payout to such an offer, and then none of the others is its own.
 	for i, h := range c.snap.HTLCs {
-		if h.Offered && h.Hash == word.Hash && (h.Own || h.Preimage != nil || c.Failed(i)) {
+		if h.Offered && h.Hash == hash && (h.Own || h.Preimage != nil || c.Failed(i)) {
 			return false
 		}
 	}
-	return c.cfg.Collections.CollectedPayouts(word.Hash)
+	return c.cfg.Collections.CollectedPayouts(hash)
 }
 
 // paidAlike counts the unread outputs with such terms that the peer has claimed, or is owed.

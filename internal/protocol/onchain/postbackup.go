@@ -36,8 +36,7 @@ func (c *Monitor) readYounger(o *output, spend stray.Spend) {
 	switch {
 	case !isHTLC:
 	case !o.TimedOut:
-		known := slices.ContainsFunc(s.PaidOut, func(p PaidOut) bool { return p.Output == o.OutPoint })
-		if offered && spend.Preimage != nil && !known && (u != nil || s.unread()) && c.cfg.LostForwards != nil {
+		if offered && spend.Preimage != nil && c.payoutOf(o) == nil && (u != nil || s.unread()) && c.cfg.LostForwards != nil {
 			s.PaidOut = append(s.PaidOut, PaidOut{o.OutPoint, o.Amount, *spend.Preimage})
 		}
 	case u == nil:
@@ -129,6 +128,7 @@ func (c *Monitor) CollectYounger(index uint32, preimage ln.Preimage) {
 
 func (t *pass) reportYounger() {
 	s := &t.state
+	t.endLostRaces()
 	for ; s.ToldPaidOut < len(s.PaidOut); s.ToldPaidOut++ {
 		t.reportClaimed(s.PaidOut[s.ToldPaidOut])
 	}
@@ -173,7 +173,7 @@ func (c *Monitor) youngerPath(o *output) *path {
 			script = keys.HTLCScript(bolt3.HTLC{Offered: true, Hash: u.Preimage.Hash()})
 		}
 		return c.staged(o, claim.HTLCSuccess(c.htlcSecret(), script, *u.Preimage, u.Deadline))
-	case c.timesOutUnread(u):
+	case c.timesOutUnread(u) && !c.leftToPeer(o):
 		return c.staged(o, claim.HTLCTimeout(c.htlcSecret(), keys, *u.Terms, payersLock(u.Terms).TimeoutTarget(o.At)))
 	}
 	return nil

@@ -7,6 +7,7 @@ import (
 
 	"harborlane.example/spliced/internal/base/ln"
 	"harborlane.example/spliced/internal/bolt/bolt3"
+	"harborlane.example/spliced/internal/protocol/stray"
 )
 
 // An offered HTLC is either paid or taken back, never both. Once its preimage is accepted we leave the
@@ -91,15 +92,19 @@ func (c *Monitor) Contested() (outpoints []wire.OutPoint) {
 			outpoints = append(outpoints, o.OutPoint)
 		}
 	}
-	return outpoints
+	return append(outpoints, c.lostOffers()...)
 }
 
 // Overhear learns from a transaction that is not in a block.
 func (c *Monitor) Overhear(tx *wire.MsgTx) {
 	c.notePark(tx)
 	c.noteNeighbour(tx)
-	for _, in := range tx.TxIn {
-		if i := slices.IndexFunc(c.state.Outputs, func(o output) bool { return o.OutPoint == in.PreviousOutPoint }); i >= 0 {
+	for input, in := range tx.TxIn {
+		switch i := slices.IndexFunc(c.state.Outputs, func(o output) bool { return o.OutPoint == in.PreviousOutPoint }); {
+		case i < 0:
+		case c.mayBeLostOffer(&c.state.Outputs[i]):
+			c.overhearLostOffer(&c.state.Outputs[i], stray.ReadSpend(tx, input))
+		default:
 			c.readSpend(&c.state.Outputs[i], in.Witness, c.acceptUnmined)
 		}
 	}
@@ -144,9 +149,14 @@ func (t *pass) endRace(index int, o *output) {
 	case t.pastConceding(index):
 		delete(t.state.Racing, index)
 		t.noteLate(index, preimage)
-	case t.hopeless(h) || t.reached(max(h.target(), h.upstreamExpiry()-collectAhead)):
+	case t.atLastCall(h):
 		t.accept(index, preimage)
 	}
+}
+
+// atLastCall reports whether a forward can wait no longer for the winner.
+func (t *pass) atLastCall(h *HTLC) bool {
+	return t.hopeless(h) || t.reached(max(h.target(), h.upstreamExpiry()-collectAhead))
 }
 
 // awaitsDepth holds back the success of a payment of ours whose claim has beaten our timeout, until no reorg can swap the two.
@@ -178,14 +188,18 @@ func (c *Monitor) readSpend(o *output, witness wire.TxWitness, accept func(int, 
 	if !found {
 		return
 	}
-	if c.state.unread() && !slices.Contains(c.state.Shown, preimage) {
-		c.state.Shown = append(c.state.Shown, preimage)
-	}
+	c.noteShown(preimage)
 	hash := preimage.Hash()
 	for i, h := range c.snap.HTLCs {
 		if h.Offered && h.Hash == hash && (i == o.HTLC || !certain && (!c.state.unread() || !c.needsOwnPayout(&h))) {
 			accept(i, preimage)
 		}
+	}
+}
+
+func (c *Monitor) noteShown(preimage ln.Preimage) {
+	if c.state.unread() && !slices.Contains(c.state.Shown, preimage) {
+		c.state.Shown = append(c.state.Shown, preimage)
 	}
 }
 

@@ -144,7 +144,7 @@ func (t *pass) onlyContests(s spend) bool {
 
 // mustLook reports whether a spend is a timeout that has to wait for a look into the mempool.
 func (t *pass) mustLook(s spend) bool {
-	return t.Unseen && t.timesOut(s.output) && !t.state.HTLCs[s.HTLC].Reported
+	return t.Unseen && (t.timesOut(s.output) && !t.state.HTLCs[s.HTLC].Reported || t.mayBeLostOffer(s.output) && t.payersMayBeOpen())
 }
 
 // penaltyPatience is how many blocks a penalty on an HTLC waits before the operator hears of it.
