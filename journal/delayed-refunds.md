@@ -4,6 +4,7 @@
 
 With three candidates open and every amount above dust, [18 of the hub's 21 signatures](htlc-signatures.md#designs-that-were-not-built) for a payment are timeouts of payers' HTLCs.
 A delayed refund needs none. [Its review](reviews-of-reserve-and-refunds.md#b-delayed-refunds) gave ten rules, and two prices that the payer pays. So a payer uses it **only while its channel has a candidate,** where signatures multiply.
+It now [also needs a vault](bugs/roll-9-a-phone-with-no-vault-cannot-refund.md), which the peers of the runs below did not have.
 
 ## What it gains
 

@@ -60,6 +60,14 @@ func (n *Node) RestoreCopy(d Disk) {
 	n.Restore(d)
 }
 
+// GiveVault restarts a phone as one that has a vault, though it ships nothing.
+func (n *Node) GiveVault() {
+	wires := n.connected()
+	n.shard.Disk.Vaulted = true
+	n.Crash()
+	reconnect(wires)
+}
+
 // ResumeOpen is RestoreCopy for a phone whose vault had that state as open.
 func (n *Node) ResumeOpen(d Disk) {
 	restored := true

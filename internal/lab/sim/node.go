@@ -157,6 +157,7 @@ func (w *world) populate() {
 	}
 	w.drawEstimators()
 	w.openVault()
+	w.allowDelayedRefunds()
 	w.drawStrangerLimit()
 	w.castThieves()
 }

@@ -16,7 +16,15 @@ import (
 // refundDelay is for how many blocks after a peer's commitment is mined it cannot make one.
 const refundDelay = 720 + claimWindow
 
-// checkDelayedOffer is the rule that no other payment waits for a delayed refund, and that only the hub has to punish one.
+// allowDelayedRefunds has that corner's peers act as if they had vaults. They ship nothing, and so can still return from old disks.
+func (w *world) allowDelayedRefunds() {
+	for _, n := range w.peers() {
+		n.verdict.Vaulted = n.verdict.Vaulted || w.corner.refunds
+	}
+}
+
+// checkDelayedOffer is the rule that no other payment waits for a delayed refund, that only the hub has to punish one,
+// and that its payer has a vault.
 func (e *end) checkDelayedOffer(m *lnwire.UpdateAddHTLC) {
 	if !m.Delayed {
 		return
@@ -24,6 +32,9 @@ func (e *end) checkDelayedOffer(m *lnwire.UpdateAddHTLC) {
 	e.count("HTLCs with a delayed refund")
 	if p := e.byHash[m.Hash]; e.other().node != e.hub || p != nil && p.to.node == e.node {
 		e.fail("%v has offered a delayed refund to another node than the hub, or for an invoice of its own", e)
+	}
+	if !e.node.verdict.Vaulted {
+		e.fail("%v has no vault, and has offered a delayed refund", e)
 	}
 	if e.corner.refunds && e.oneIn(4) {
 		e.after(e.upTo(5*time.Second), e.leaveAmidRefunds)

@@ -10,7 +10,7 @@ import (
 	"harborlane.example/spliced/internal/protocol/channel/commitments"
 )
 
-// A payer's HTLC takes a signature of the hub's in each commitment on each candidate. While there are candidates, a payer
+// A payer's HTLC takes a signature of the hub's in each commitment on each candidate. While there are candidates, a payer with a vault
 // therefore offers it with a delayed refund, which takes none. That refund has no CLTV, so the hub admits the HTLC only
 // if the delay outlasts the expiry. See journal/delayed-refunds.md.
 
@@ -28,10 +28,13 @@ const (
 
 // delaysRefund reports whether to offer an HTLC with a delayed refund. Its failure may be final only after the delay,
 // so no other payment may be waiting for it: neither a forward, nor one that an app passes on from an invoice.
+// The refund also needs the HTLC's terms until then, which only a vault keeps for a phone that is lost meanwhile.
 func (c *Channel) delaysRefund(o *htlc.Outgoing) bool {
 	peer, env := c.session.conn.Init, c.env
 	switch {
 	case env.Coordinator || env.Forwards || htlc.IsForward(o.Origin) || c.Splicer.CandidateCount() == 0:
+		return false
+	case !env.Trust.Vaulted || env.Detached:
 		return false
 	case !peer.Coordinator || !peer.Has(lnwire.DelayedRefunds):
 		return false

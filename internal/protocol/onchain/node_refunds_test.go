@@ -29,8 +29,13 @@ import (
 // refundDelay is for how many blocks a payer's mined commitment holds back its delayed refund.
 const refundDelay = delay + bolt3.ClaimWindow
 
-// openCandidates gives the payer's channel that many, which no block takes until one is forced.
+// openCandidates gives the payer a vault, and its channel that many, which no block takes until one is forced.
 func (w *town) openCandidates(count int) {
+	w.payer.GiveVault()
+	w.addCandidates(count)
+}
+
+func (w *town) addCandidates(count int) {
 	bolt3test.NeedsFixed(w.t)
 	w.Advance(time.Second)
 	w.Chain.Hold(w.payer.View().Funding)
