@@ -66,6 +66,10 @@ const (
 // Links and leads.
 
 // On chain.
+const (
+	// BoundedStrays lets a search leave out other people's commitments, and stores from which blocks it has.
+	BoundedStrays Feature = 10
+)
 
 // Wallets and sales.
 const (

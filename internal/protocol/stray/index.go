@@ -14,6 +14,7 @@ import (
 	"harborlane.example/spliced/internal/base/codec"
 	"harborlane.example/spliced/internal/base/ln"
 	"harborlane.example/spliced/internal/bolt/bolt3"
+	"harborlane.example/spliced/internal/bolt/lnwire"
 	"harborlane.example/spliced/internal/chain"
 	"harborlane.example/spliced/internal/contract/group"
 	"harborlane.example/spliced/internal/contract/keyspace"
@@ -23,6 +24,8 @@ import (
 const (
 	// keepSpent is how many blocks a commitment outlasts its outputs, in case of a reorg.
 	keepSpent = 12
+	// maxOutputs is the most that a commitment can have: two balances, two anchors, and the HTLCs of both sides.
+	maxOutputs = 4 + 2*lnwire.MaxSignedHTLCs
 )
 
 // Script is the hash in a P2WSH output.
@@ -70,13 +73,20 @@ func (c *Commitment) spentBy(height int32) bool {
 	return !slices.ContainsFunc(c.Outputs, func(o Output) bool { return o.SpentAt == 0 || o.SpentAt > height })
 }
 
-// Index is a shard's stray commitments.
+// place is where an output is kept.
+type place struct {
+	*Commitment
+	index int
+}
+
+// Index is a shard's stray commitments. Strangers choose what it holds, so the work for a block is linear in that block
+// and in the commitments that it touches.
 type Index struct {
 	store    group.Store
 	height   int32
-	byOutput map[wire.OutPoint]*Commitment
-	byScript map[Script][]*Commitment
-	byHint   map[bolt3.Hint][]*Commitment
+	byOutput map[wire.OutPoint]place
+	byScript lookup[Script]
+	byHint   lookup[bolt3.Hint]
 	// news holds those that have gained outputs since News, and spent those that have none left, oldest first.
 	news  map[*Commitment]bool
 	spent []*Commitment
@@ -85,8 +95,8 @@ type Index struct {
 // Open reads an index that has been given the blocks up to height. All in it is news.
 func Open(store group.Store, height int32) *Index {
 	x := &Index{
-		store: store, height: height, byOutput: map[wire.OutPoint]*Commitment{}, byScript: map[Script][]*Commitment{},
-		byHint: map[bolt3.Hint][]*Commitment{}, news: map[*Commitment]bool{},
+		store: store, height: height, byOutput: map[wire.OutPoint]place{}, byScript: lookup[Script]{},
+		byHint: lookup[bolt3.Hint]{}, news: map[*Commitment]bool{},
 	}
 	for _, c := range group.All[Commitment](store, []byte(keyspace.StrayCommitments)) {
 		x.link(c)
@@ -97,32 +107,29 @@ func Open(store group.Store, height int32) *Index {
 func key(c *Commitment) []byte { return append([]byte(keyspace.StrayCommitments), c.TxID[:]...) }
 
 func (x *Index) link(c *Commitment) {
-	for _, o := range c.Outputs {
-		x.byOutput[o.OutPoint] = c
-		if list := x.byScript[o.Script]; len(list) == 0 || list[len(list)-1] != c {
-			x.byScript[o.Script] = append(list, c)
-		}
-	}
-	x.byHint[c.Number.Hint()], x.news[c] = append(x.byHint[c.Number.Hint()], c), true
+	x.linkFrom(c, 0)
+	x.byHint.add(c.Number.Hint(), c)
 	if c.spentBy(x.height) {
 		x.spent = append(x.spent, c)
 	}
 }
 
+// linkFrom links the outputs from an index on, which makes the commitment news.
+func (x *Index) linkFrom(c *Commitment, first int) {
+	for i := first; i < len(c.Outputs); i++ {
+		x.byOutput[c.Outputs[i].OutPoint] = place{c, i}
+		x.byScript.add(c.Outputs[i].Script, c)
+	}
+	x.news[c] = true
+}
+
 func (x *Index) unlink(c *Commitment) {
 	for _, o := range c.Outputs {
 		delete(x.byOutput, o.OutPoint)
-		without(x.byScript, o.Script, c)
+		x.byScript.remove(o.Script, c)
 	}
-	without(x.byHint, c.Number.Hint(), c)
+	x.byHint.remove(c.Number.Hint(), c)
 	delete(x.news, c)
-}
-
-func without[K comparable](lists map[K][]*Commitment, k K, c *Commitment) {
-	lists[k] = slices.DeleteFunc(lists[k], func(other *Commitment) bool { return other == c })
-	if len(lists[k]) == 0 {
-		delete(lists, k)
-	}
 }
 
 // Remove forgets a commitment.
@@ -141,30 +148,39 @@ func (x *Index) RemoveKnown(known map[chainhash.Hash]bool) {
 }
 
 // Connect takes in the next block, first undoing any that it displaces. It leaves out the known
-// commitments, and reports whether it has stored anything.
-func (x *Index) Connect(b *chain.Block, known func(chainhash.Hash) bool) (changed bool) {
+// commitments, and reports whether it has stored anything. room may be nil.
+func (x *Index) Connect(b *chain.Block, known func(chainhash.Hash) bool, room *Room) (changed bool) {
 	if b.Height <= x.height {
 		changed = x.undo(b.Height)
 	}
 	x.height = b.Height
 	var touched []*Commitment
+	seen := map[*Commitment]bool{}
+	touch := func(c *Commitment) {
+		if !seen[c] {
+			seen[c], touched = true, append(touched, c)
+		}
+	}
 	for _, tx := range b.Txs {
 		for i, in := range tx.TxIn {
-			if c := x.byOutput[in.PreviousOutPoint]; c != nil {
-				x.spend(c, tx, i)
-				touched = append(touched, c)
+			if at, ok := x.byOutput[in.PreviousOutPoint]; ok {
+				x.spend(at, tx, i)
+				touch(at.Commitment)
 			}
 		}
 		if c := read(tx, b.Height); c != nil && !known(tx.ID) {
 			x.link(c)
-			touched = append(touched, c)
+			touch(c)
 		}
 	}
-	saved := map[*Commitment]bool{}
+	changed = x.Fit(room) || changed
 	for _, c := range touched {
-		if !saved[c] {
-			saved[c] = true
-			x.store.Put(key(c), codec.Marshal(c))
+		if !x.Has(c) {
+			continue
+		}
+		x.store.Put(key(c), codec.Marshal(c))
+		if c.spentBy(x.height) {
+			x.spent = append(x.spent, c)
 		}
 	}
 	return x.prune() || changed || len(touched) > 0
@@ -173,7 +189,7 @@ func (x *Index) Connect(b *chain.Block, known func(chainhash.Hash) bool) (change
 // read returns nil unless the transaction looks like a commitment that pays someone.
 func read(tx *chain.Tx, height int32) *Commitment {
 	number, ok := bolt3.ObscuredNumber(tx.MsgTx)
-	if !ok {
+	if !ok || len(tx.TxOut) > maxOutputs {
 		return nil
 	}
 	c := &Commitment{TxID: tx.ID, Funding: tx.TxIn[0].PreviousOutPoint, Height: height, Number: number, Signers: Signers(tx.TxIn[0])}
@@ -195,18 +211,14 @@ func appendOutput(outputs []Output, tx *chain.Tx, index int, height int32) []Out
 	return append(outputs, Output{OutPoint: at, Amount: ln.Sat(out.Value), Script: Script(out.PkScript[2:]), At: height})
 }
 
-func (x *Index) spend(c *Commitment, tx *chain.Tx, input int) {
-	in := tx.TxIn[input]
-	o := &c.Outputs[slices.IndexFunc(c.Outputs, func(o Output) bool { return o.OutPoint == in.PreviousOutPoint })]
+func (x *Index) spend(at place, tx *chain.Tx, input int) {
+	c, o := at.Commitment, &at.Outputs[at.index]
 	o.SpentAt, o.Spend = x.height, ReadSpend(tx.MsgTx, input)
-	switch {
-	case in.PreviousOutPoint.Hash == c.TxID && o.Spend.Staged:
+	if o.OutPoint.Hash == c.TxID && o.Spend.Staged {
 		// However many HTLC transactions were merged, SIGHASH_SINGLE keeps each output beside its input.
-		x.unlink(c)
+		had := len(c.Outputs)
 		c.Outputs = appendOutput(c.Outputs, tx, input, x.height)
-		x.link(c)
-	case c.spentBy(x.height):
-		x.spent = append(x.spent, c)
+		x.linkFrom(c, had)
 	}
 }
 
@@ -225,11 +237,7 @@ func (x *Index) prune() (changed bool) {
 }
 
 func (x *Index) undo(height int32) (changed bool) {
-	var all []*Commitment
-	for _, list := range x.byHint {
-		all = append(all, list...)
-	}
-	for _, c := range inOrder(all) {
+	for _, c := range x.all() {
 		if c.Height >= height {
 			x.Remove(c)
 			changed = true
@@ -249,13 +257,20 @@ func (x *Index) undo(height int32) (changed bool) {
 	return changed
 }
 
+func (x *Index) all() (all []*Commitment) {
+	for hint := range x.byHint {
+		all = append(all, x.byHint.list(hint)...)
+	}
+	return inOrder(all)
+}
+
 func inOrder(list []*Commitment) []*Commitment {
 	slices.SortFunc(list, func(a, b *Commitment) int { return slices.Compare(a.TxID[:], b.TxID[:]) })
 	return list
 }
 
 // Has reports whether a commitment that was in the index still is.
-func (x *Index) Has(c *Commitment) bool { return x.byOutput[c.Outputs[0].OutPoint] == c }
+func (x *Index) Has(c *Commitment) bool { return x.byOutput[c.Outputs[0].OutPoint].Commitment == c }
 
 // Empty reports whether there is no commitment to ask about.
 func (x *Index) Empty() bool { return len(x.byHint) == 0 }
@@ -270,11 +285,11 @@ func (x *Index) News() (news []*Commitment) {
 }
 
 // Paying lists the commitments that have had an output to the script.
-func (x *Index) Paying(script Script) []*Commitment { return inOrder(slices.Clone(x.byScript[script])) }
+func (x *Index) Paying(script Script) []*Commitment { return inOrder(x.byScript.list(script)) }
 
 // Revisit makes news of the commitments that may be of a channel with that hint.
 func (x *Index) Revisit(hint bolt3.Hint) {
-	for _, c := range x.byHint[hint] {
+	for _, c := range x.byHint.list(hint) {
 		x.news[c] = true
 	}
 }

@@ -77,7 +77,7 @@ func TestTheIndexHoldsJustTheUnspentOutputsThroughReorgsAndRestarts(t *testing.T
 				after = after[:max(1, len(after)-1-random.IntN(2))]
 			}
 			open, height := maps.Clone(after[len(after)-1]), int32(len(after))
-			x.Connect(randomBlock(random, height, open, min(random.IntN(3), max(0, 100-step))), func(chainhash.Hash) bool { return false })
+			x.Connect(randomBlock(random, height, open, min(random.IntN(3), max(0, 100-step))), func(chainhash.Hash) bool { return false }, nil)
 			after = append(after, open)
 			if random.IntN(10) == 0 {
 				x = Open(store, height)

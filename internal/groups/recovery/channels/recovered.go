@@ -101,6 +101,7 @@ func (s *lostChannels) learnOfLost(r *Peer, backups []onchain.Backup) {
 	x.leads.add(r.id, s.payout(r), news)
 	otherShards{s}.introduce(news)
 	s.searchAgain()
+	s.fillGaps()
 	x.due = true
 	for _, lost := range news {
 		x.strays.Revisit(lost.First.Hint())

@@ -34,6 +34,10 @@ type search struct {
 	due bool
 	// scanner has asked for the block that a search which is Behind needs next.
 	scanner *blockcursor.Scanner
+	// began is the height that the store had when this leader started.
+	began int32
+	// bySign says that the shard had run with no search until then.
+	bySign bool
 }
 
 type progress struct {
@@ -51,6 +55,7 @@ type progress struct {
 	Claimed int32 `cbor:"10,keyasint,omitzero"`
 	// FromSeed outlasts the setting that says so. Only a single machine stores it.
 	FromSeed bool `cbor:"11,keyasint,omitzero"`
+	Gaps     gaps `cbor:"12,keyasint,omitzero"`
 }
 
 func (p *progress) save(store group.Store) { store.Put(searchKey, codec.Marshal(p)) }
@@ -62,6 +67,7 @@ func (p *progress) merge(other *progress) error {
 	}
 	p.From, p.Claimed = min(cmp.Or(p.From, other.From), cmp.Or(other.From, p.From)), max(p.Claimed, other.Claimed)
 	p.LostHTLCs, p.Lasting, p.FromSeed = p.LostHTLCs || other.LostHTLCs, p.Lasting || other.Lasting, p.FromSeed || other.FromSeed
+	p.Gaps.merge(other.Gaps)
 	p.Unexplained = keyspace.Union(p.Unexplained, other.Unexplained)
 	return nil
 }
@@ -85,7 +91,7 @@ func (s *lostChannels) startSearch() {
 		}
 		return
 	}
-	x := &search{strays: stray.Open(s.Env, height), leads: s.loadLeads(), due: true}
+	x := &search{strays: stray.Open(s.Env, height), leads: s.loadLeads(), due: true, began: height, bySign: stored == nil && !s.Blocks.New}
 	s.search = x
 	if s.Birth == 0 && s.Gate.Rollbacks == 0 && x.leads.dropLost(s.hasEnded) { // Earlier releases made leads of such channels.
 		x.leads = s.loadLeads()
@@ -107,8 +113,8 @@ func (s *lostChannels) startSearch() {
 			}
 		}
 	}
-	if stored == nil || from < x.From {
-		x.From, x.Behind, x.Lasting = from, nil, lasting
+	if stored == nil || from < x.From || from <= x.Gaps.LeftOut {
+		x.From, x.Behind, x.Lasting, x.Gaps.LeftOut = min(from, cmp.Or(x.From, from)), nil, lasting, min(x.Gaps.LeftOut, from-1)
 		if from <= height {
 			x.Behind = &blockcursor.Place{Cursor: chain.Cursor{Height: from - 1}}
 		}
@@ -118,6 +124,7 @@ func (s *lostChannels) startSearch() {
 		x.FromSeed = true
 		x.save(s.Env)
 	}
+	x.strays.Fit(s.strayRoom(height))
 	s.rescan()
 }
 
@@ -168,7 +175,7 @@ func (s *lostChannels) index(b *chain.Block) (changed bool) {
 			known = s.accounted()
 		}
 		return known[id]
-	})
+	}, s.strayRoom(b.Height))
 	s.search.due = s.search.due || changed
 	return s.explainBy(b) || changed
 }

@@ -1,0 +1,27 @@
+# Bounding other people's commitments
+
+## The problem
+
+A node that cannot rule a restore out keeps every commitment of the chain that it cannot account for. Our own close of a lost channel pays no key that we can derive, so only the peer's backup, which may come late, shows that it is ours.
+Each shard has its own copy, at about 460 bytes an output, and [a stranger can mine 21,600 outputs in a block](bugs/marrow-5-lookalike-commitments-fill-a-hub.md).
+
+## Options
+
+Only the last was built. The others were judged by reading.
+
+| Design | Verdict |
+| --- | --- |
+| Keep them in the store only, with rows to look them up by | It moves the growth to the disk and the log, about three rows for each output in each shard |
+| Keep one index for each machine | Shards move between machines with their stores, and it would only divide the growth by 48 |
+| Keep none, and read the chain again on evidence | A backup has no height. An ordinary restore would read years of blocks before it claimed an HTLC, and a pruned server has none of them |
+| Always keep the newest, and read again for each lost channel | A restored hub hears of thousands, one after another, and claims nothing while it reads |
+| Keep the newest, but all for four weeks after a sign of a loss | Chosen |
+
+A lost channel is younger than the disk, so its close is in a block that is read after the restore. A restore that the node notices at its start therefore needs no block again, and is as quick as before.
+Blocks are read again only for a peer that comes after those four weeks, or after a restore that nothing showed. A commitment that pays one of our keys, or that fits a returned backup, is never dropped.
+
+**Wrong first.** We took any epoch but zero for a sign of a restore. That held in the tests, but a real directory has one from its first start, so the script that found the bug still failed.
+
+## What is left
+
+The bound is off in those four weeks, and for good after a restore from the seed, where any peer that connects may be owed a look-up by its own key.
