@@ -35,10 +35,18 @@ Windowed HTLCs are left out, or the channels of sleeping payers would close soon
 
 The scenes of `pinnedcoins_test.go` count on a close that has only 18 blocks, and on a hub that admits more than it covers. Their payments went from 150,000 to 100,000 sat, and their payers are now named peers. With the larger payments, reserve-2's own scene no longer lost.
 
+## Named peers
+
+They were outside the rule at first, and 100,000 sat was then too little for eight of their closes at 24 sat/vB. From format 10 their plain HTLCs count toward `risk.NamedFees`, a second pool with the same limit.
+One pool for both would be exact, but a stranger with 2,000,000 sat could then stop all of a hub's routing. With both pools full, the wallet covers the closes at half the planned rate.
+
+A routing peer's payments now wait for a lease as a stranger's do, and are `busy` when the wallet is too small, or when a new leader finds the control group silent for 2 s. Its channel's HTLCs are counted at each save, which has not been timed.
+The scenes of `pinnedcoins_test.go` switch the pool off, since they need a hub that has admitted too much.
+
 ## What is left
 
-Named peers and windowed forwards are never refused, a spike can pass 100 sat/vB, and a pinned close bids more than the estimate. `TestOpenBugClosesThatBeginInASpikeUseUpASmallReserve` still loses a named peer's payment.
-The rule counts money and not coins, so batch-1's 483 timeouts still depend on the wallet splitting a coin in time.
+Windowed forwards are never refused (`TestOpenBugAHubWithAnEmptyWalletForwardsToAPayeeWithAClaimWindow`), a spike can pass 100 sat/vB, and a pinned close bids more than the estimate.
+The rule counts money and not coins, so batch-1's 483 timeouts still depend on the wallet splitting a coin in time. Lowering the cover while few coins are free was not built: small HTLCs count only their amounts, so 483 would still fit, and windowed ones are not judged at all.
 Strangers can fill the cover by locking up as much of their own money. That hinders only other strangers with no window.
 
 ## Tests

@@ -85,7 +85,7 @@ func (h *publicHub) startPeer(dir config.Dir) graphtest.Node {
 	require.NoError(h, err)
 	cfg.Listener, err = socket.Listen(settings.Peer.Listen)
 	require.NoError(h, err)
-	cfg.Chain, cfg.StandardOnly = h.Sim.Source(), true
+	cfg.Chain, cfg.StandardOnly, cfg.Strangers.NoNamedFees = h.Sim.Source(), true, true
 	cfg.Tap = func(_ ln.NodeID, stream peer.Stream) peer.Stream {
 		shared := &sharedStream{Stream: stream}
 		h.link.Store(shared)

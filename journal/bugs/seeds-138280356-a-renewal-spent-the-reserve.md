@@ -10,12 +10,14 @@ The payer takes its HTLC back at 476, and the payee claims at 478.
 
 As a control, the hub was given a deposit before block 460. With 200,000 sat it broadcast the timeout at once, and the seed passed. With 20,000 sat it broadcast the timeout, and still lost the forward.
 
-The simulator then had no excuse for a reserve that has run out, so the seed still failed. `TestOpenBugClosesThatBeginInASpikeUseUpASmallReserve` shows reserve-2.
+The simulator then had no excuse for a reserve that has run out, so the seed still failed.
 
 **Later.** A hub now [refuses plain HTLCs that its wallet cannot cover](../covering-closes.md). The seed passes, but that also changes its course, so it shows little.
 
 The simulator now has the excuse (`emptywallet.go`). It reads the hub's coins from the chain. It holds only if nothing but closes took the wallet below its reserve, so it would not have hidden the renewal below.
 At 6cd790d2 the seed fails without it and passes with it. Our first rule forgot the claim's change output, and missed this seed by 26 sat. No seed has yet shown its other half, for an incoming HTLC.
+
+**In format 10** the cover [takes in named peers](../covering-closes.md#named-peers), and the excuse holds only for an HTLC with a claim window. Those are still never refused, so a loss like this seed's remains possible.
 
 ## The renewal was a new bug, which is fixed
 

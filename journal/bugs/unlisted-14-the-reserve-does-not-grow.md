@@ -24,9 +24,9 @@ The wallet later makes a loan of it, or has the close drop it. Two shards that t
 
 ## Given up: reserve-2
 
-The third rule below was [built after all](../covering-closes.md), for strangers.
+The third rule below was [built after all](../covering-closes.md), for strangers and then for named peers (`TestNamedPeersClosesThatBeginInASpikeLeaveEnoughForAllThatWasAdmitted`).
 
-Keeping money adds none. A wallet that was already bare when the HTLCs came can still run out (`TestOpenBugClosesThatBeginInASpikeUseUpASmallReserve`), and only refusing those HTLCs would prevent that.
+Keeping money adds none. A wallet that was already bare when the HTLCs came can still run out, and only refusing those HTLCs would prevent that.
 
 That was tried, by lowering the limit on strangers to the wallet's money. A close spends about what it recovers at most, so that is the bound which holds in any spike. The hub of that test then refused its very first payment,
 of 150,000 sat at 2 sat/vB, where the tests beside it show the same hub claiming such payments from nine closes at once. A new hub with an empty wallet would take nothing from lnd. It was undone.

@@ -69,6 +69,8 @@ const (
 const (
 	// BoundedStrays lets a search leave out other people's commitments, and stores from which blocks it has.
 	BoundedStrays Feature = 10
+	// NamedCloseFees is the class risk.NamedFees, with its letters and its two rows.
+	NamedCloseFees Feature = 10
 )
 
 // Wallets and sales.

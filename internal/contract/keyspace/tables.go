@@ -40,6 +40,7 @@ var (
 	StrangerLease = shared("Rs")
 	PayeeLease    = shared("Rw")
 	CloseFeeLease = shared("Rz")
+	NamedFeeLease = shared("Ry")
 
 	ForgottenChannels = owned("Rg", hashOfRest) // node id
 	ArchivedPushes    = owned("Rn", hashOfRest) // node id
@@ -139,6 +140,7 @@ var (
 	StrangerPool      = local("Ol")
 	PayeePool         = local("Ow")
 	CloseFeePool      = local("Oc")
+	NamedFeePool      = local("Oy")
 	FinalFormat       = local("Ov")
 
 	Tokens      = local("Kt") // name

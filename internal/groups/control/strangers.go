@@ -17,10 +17,12 @@ func init() {
 	keyspace.Declare(keyspace.StrangerPool, new(risk.Pool))
 	keyspace.Declare(keyspace.PayeePool, new(risk.Pool))
 	keyspace.Declare(keyspace.CloseFeePool, new(risk.Pool))
+	keyspace.Declare(keyspace.NamedFeePool, new(risk.Pool))
 }
 
 var poolKeys = [risk.Classes][]byte{
 	risk.Plain: []byte(keyspace.StrangerPool), risk.Windowed: []byte(keyspace.PayeePool), risk.CloseFees: []byte(keyspace.CloseFeePool),
+	risk.NamedFees: []byte(keyspace.NamedFeePool),
 }
 
 // lender shares one limit on strangers out among the shards. A node that has no such peers never uses it.
@@ -34,7 +36,7 @@ type lender struct {
 
 func (c *control) lender(class risk.Class) lender {
 	limit := c.Strangers.Most(class)
-	if class == risk.CloseFees {
+	if class == risk.CloseFees || class == risk.NamedFees {
 		limit = c.wallet.CloseCover()
 	}
 	return lender{c.env, c.box, c.slots, class, limit}
@@ -42,14 +44,14 @@ func (c *control) lender(class risk.Class) lender {
 
 // shrinkCloseFees follows each block and each report of a shard's close costs, since those can lower the wallet's cover.
 func (c *control) shrinkCloseFees() {
-	key := poolKeys[risk.CloseFees]
-	stored := c.env.Get(key)
-	if stored == nil {
-		return
-	}
-	l, pool := c.lender(risk.CloseFees), codec.Stored[risk.Pool](stored)
-	if pool.Shrink(l.limit, l) {
-		c.env.Put(key, codec.Marshal(pool))
+	for _, class := range [...]risk.Class{risk.CloseFees, risk.NamedFees} {
+		stored := c.env.Get(poolKeys[class])
+		if stored == nil {
+			continue
+		}
+		if l, pool := c.lender(class), codec.Stored[risk.Pool](stored); pool.Shrink(l.limit, l) {
+			c.env.Put(poolKeys[class], codec.Marshal(pool))
+		}
 	}
 }
 

@@ -40,6 +40,7 @@ func newGateway(t *testing.T, phones int, entry named.Peer, features lnwire.Feat
 		if nodes[name] == nil {
 			o := rig.Options{Hub: true, AnchorReserve: 2_000_000, Features: features, Named: named.Peers{rig.IDOf("hub"): {Routing: true, Risk: gatewayRisk}}}
 			table[rig.IDOf(name)], nodes[name] = entry, g.Node(name, o)
+			g.Fund([]*rig.Node{nodes[name]}, 4*gatewayCapacity) // for the closes of what it admits
 		}
 	}
 	g.hub = g.Node("hub", rig.Options{Hub: true, Shards: 4, AnchorReserve: 2_000_000, HoldFor: 20 * time.Second, Named: table})

@@ -4,6 +4,7 @@ import (
 	"iter"
 	"time"
 
+	"harborlane.example/spliced/internal/base/format"
 	"harborlane.example/spliced/internal/base/ln"
 	"harborlane.example/spliced/internal/contract/group"
 	"harborlane.example/spliced/internal/contract/keyspace"
@@ -16,16 +17,20 @@ func init() {
 	keyspace.Declare(keyspace.StrangerLease, keyspace.Bytes("a flag"))
 	keyspace.Declare(keyspace.PayeeLease, keyspace.Bytes("a flag"))
 	keyspace.Declare(keyspace.CloseFeeLease, keyspace.Bytes("a flag"))
+	keyspace.Declare(keyspace.NamedFeeLease, keyspace.Bytes("a flag"))
 }
 
 var borrowedKeys = [risk.Classes][]byte{
 	risk.Plain: []byte(keyspace.StrangerLease), risk.Windowed: []byte(keyspace.PayeeLease), risk.CloseFees: []byte(keyspace.CloseFeeLease),
+	risk.NamedFees: []byte(keyspace.NamedFeeLease),
 }
 
 // strangers is the service that keeps a shard within its leases of the limits on strangers. See risk.Strangers.
 type strangers struct {
 	*host
 	leases [risk.Classes]*risk.Lease
+	// unlimited takes the amounts of named peers' plain HTLCs, which are bounded only by the fees of their closes.
+	unlimited *risk.Account
 	// borrowed says that the shard has ever sent a report. It is stored.
 	borrowed [risk.Classes]bool
 	// waiting has the channels whose payments wait for a larger lease.
@@ -45,7 +50,7 @@ func (s *strangers) start(r *service.Registry) {
 	if !limited {
 		return
 	}
-	s.shared.Strangers = s
+	s.shared.Strangers, s.unlimited = s, risk.NewUnlimitedAccount()
 	r.OnStep(service.Finish, s.endStep)
 	for _, e := range s.table.Active() {
 		e.CountStake()
@@ -54,7 +59,13 @@ func (s *strangers) start(r *service.Registry) {
 
 // applies reports whether the node has a limit. One with no reserve promises no fees from its wallet.
 func (s *strangers) applies(class risk.Class) bool {
-	return class != risk.CloseFees || s.Coordinator && s.KeepsReserve
+	switch class {
+	case risk.CloseFees:
+		return s.Coordinator && s.KeepsReserve
+	case risk.NamedFees:
+		return s.applies(risk.CloseFees) && format.Has(format.NamedCloseFees) && !s.Strangers.NoNamedFees
+	}
+	return true
 }
 
 // Account implements channel.Strangers.
@@ -66,8 +77,14 @@ func (s *strangers) Account(peer ln.NodeID, class risk.Class) *risk.Account {
 	if r == nil { // for the View of an evicted channel, which has nothing at stake
 		return s.leases[class].NewAccount()
 	}
-	if s.Named.Has(peer) {
+	switch {
+	case !s.Named.Has(peer):
+	case class == risk.Windowed || !s.applies(risk.NamedFees):
 		return nil
+	case class == risk.Plain:
+		return s.unlimited
+	default:
+		class = risk.NamedFees
 	}
 	if r.accounts[class] == nil {
 		r.accounts[class] = s.leases[class].NewAccount()

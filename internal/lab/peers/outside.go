@@ -65,7 +65,7 @@ func (p *peer) risk() ln.Sat {
 func (p *peer) fitRouting(c *node.Config) error {
 	hub := record.NodeID(p.plan.Seed, "hub", 0)
 	c.StandardOnly, c.Coordinator, c.Policy, c.AnchorReserve, c.WalletGap = true, true, record.RoutingPolicy, RoutingReserve, walletGap
-	c.NoForwards = false
+	c.NoForwards, c.Strangers.NoNamedFees = false, true // No other implementation refuses a payment for want of coins.
 	c.Named = named.Peers{hub: {Risk: p.risk(), Routing: true}}
 	for _, channel := range p.Channels {
 		c.Named[record.NodeID(p.plan.Seed, "remote", channel)] = named.Peer{Risk: p.risk()}

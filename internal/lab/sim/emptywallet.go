@@ -12,7 +12,8 @@ import (
 	"harborlane.example/spliced/internal/lab/simchain"
 )
 
-// Closes can use up a hub's anchor reserve, so that it cannot pay to claim an HTLC. This file tells that from the chain alone.
+// A hub refuses no HTLC with a claim window for want of coins, so closes can use up its anchor reserve before it has claimed one.
+// This file tells that from the chain alone.
 
 const reserveRanOut excuse = "reserve-2, closes had used up the wallet"
 
@@ -70,7 +71,7 @@ func emptyWalletExcuse(in, out leg) excuse {
 	ranOut := func(l leg, from int32) bool {
 		short := func(h int32) bool { return wallet.before[h] < hub.priceAt(h).Fee(l.payer.claimWeight())+dustLimit }
 		to := min(in.deadline(), hub.chain.Tip().Height)
-		return l.closedAt > 0 && l.owner == l.payer.endOf(hub) && // Only a claim on its own commitment needs a coin.
+		return l.payer.windowed() && l.closedAt > 0 && l.owner == l.payer.endOf(hub) && // Only a claim on its own commitment needs a coin.
 			countBlocks(from, to, short) > 0 && !hasRun(from, to, toClaim, func(h int32) bool { return !short(h) })
 	}
 	undecided := out.spentAt > in.deadline()-toClaim

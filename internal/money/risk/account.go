@@ -12,6 +12,11 @@ type Account struct {
 // NewAccount returns an empty Account that draws on the lease.
 func (l *Lease) NewAccount() *Account { return &Account{lease: l} }
 
+// NewUnlimitedAccount returns one that draws on no Pool, and in which everything fits.
+func NewUnlimitedAccount() *Account {
+	return &Account{lease: &Lease{limit: ln.MaxMoney.Msat(), held: ln.MaxMoney.Msat()}}
+}
+
 // Cap is the most that the peer may have at stake. It is half of the limit, so that one slow payee cannot stop the others.
 func (a *Account) Cap() ln.Msat { return a.lease.limit / 2 }
 

@@ -24,10 +24,12 @@ const (
 	Windowed
 	// CloseFees has what it would cost to close the channels with Plain HTLCs. Its limit is the wallet's money, which only the control group knows.
 	CloseFees
+	// NamedFees is CloseFees for named peers. It has the same limit in a pool of its own, so that strangers cannot stop their payments.
+	NamedFees
 )
 
 // Classes is how many there are.
-const Classes = 3
+const Classes = 4
 
 // Strangers bounds what peers that the operator has not named can take by delaying a close. Limits on one channel
 // cannot do that, because node ids are free. So all their HTLCs of a Class share one limit, whichever
@@ -35,6 +37,8 @@ const Classes = 3
 type Strangers struct {
 	// Limit is that of the class Plain, and PayeeLimit that of Windowed. Zero means the default.
 	Limit, PayeeLimit ln.Sat
+	// NoNamedFees lets named peers take on more closes than the wallet covers. It is for tests and the lab.
+	NoNamedFees bool
 }
 
 // Most is the limit that is in force.
@@ -42,7 +46,7 @@ func (s *Strangers) Most(class Class) ln.Sat {
 	switch class {
 	case Windowed:
 		return cmp.Or(s.PayeeLimit, DefaultPayeeLimit)
-	case CloseFees:
+	case CloseFees, NamedFees:
 		return ln.MaxMoney
 	}
 	return cmp.Or(s.Limit, DefaultStrangerLimit)

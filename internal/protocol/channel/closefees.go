@@ -8,9 +8,9 @@ import (
 	"harborlane.example/spliced/internal/protocol/channel/commitments"
 )
 
-// A plain HTLC is lost if the wallet cannot pay for its close in time, and a stranger chooses when its closes come. So a hub
+// A plain HTLC is lost if the wallet cannot pay for its close in time, and a peer chooses when its closes come. So a hub
 // admits one only while its wallet covers the fees of all such closes at once. This file counts a channel's part of those
-// fees toward the class risk.CloseFees. See journal/covering-closes.md.
+// fees toward the class risk.CloseFees, for which a named peer has risk.NamedFees. See journal/covering-closes.md.
 
 var errWalletTooSmall = op.Errorf(op.Busy, "the wallet could not pay for one more force-close in a fee spike")
 

@@ -11,8 +11,8 @@ import (
 	"harborlane.example/spliced/internal/base/ln"
 	"harborlane.example/spliced/internal/chain/chaintest"
 	"harborlane.example/spliced/internal/contract/op"
-	"harborlane.example/spliced/internal/lab/openbugs"
 	"harborlane.example/spliced/internal/lab/rig"
+	"harborlane.example/spliced/internal/money/risk"
 	"harborlane.example/spliced/internal/network/named"
 	"harborlane.example/spliced/internal/protocol/wallet"
 )
@@ -27,12 +27,16 @@ type smallReserve struct {
 	payers []*rig.End
 }
 
-// newSmallReserve names the payers, since such a hub refuses most payments of strangers.
+// newSmallReserve has the hub admit every payment, where it would refuse most.
 func newSmallReserve(t *testing.T, payers int) smallReserve {
-	return newSmallReserveFor(t, payers, true)
+	return newSmallReserveWith(t, payers, true, risk.Strangers{NoNamedFees: true})
 }
 
 func newSmallReserveFor(t *testing.T, payers int, trusted bool) smallReserve {
+	return newSmallReserveWith(t, payers, trusted, risk.Strangers{})
+}
+
+func newSmallReserveWith(t *testing.T, payers int, trusted bool, limits risk.Strangers) smallReserve {
 	w, peers := rig.New(t, 1), named.Peers{}
 	var nodes []*rig.Node
 	for i := range payers {
@@ -41,7 +45,7 @@ func newSmallReserveFor(t *testing.T, payers int, trusted bool) smallReserve {
 			peers[n.ID] = named.Peer{}
 		}
 	}
-	s := smallReserve{World: w, hub: w.Node("hub", rig.Options{Hub: true, AnchorReserve: 100_000, Named: peers})}
+	s := smallReserve{World: w, hub: w.Node("hub", rig.Options{Hub: true, AnchorReserve: 100_000, Named: peers, Strangers: limits})}
 	w.Chain.SetFeeRate(ln.SatPerVByte(2))
 	w.Fund([]*rig.Node{s.hub}, slices.Repeat([]ln.Sat{12_500}, 8)...)
 	for _, n := range nodes {
@@ -159,12 +163,6 @@ func claimsAfterPinsInASpike(t *testing.T, spike float64) bool {
 func TestClosesThatArePinnedFromTheStartOfASpikeLeaveEnoughOfASmallReserve(t *testing.T) {
 	t.Parallel()
 	require.True(t, claimsAfterPinsInASpike(t, 20))
-}
-
-// Only a bid at the market's rate shows that a close is pinned, and eight of those take the whole reserve.
-func TestOpenBugClosesThatBeginInASpikeUseUpASmallReserve(t *testing.T) {
-	t.Parallel()
-	openbugs.Expect(t, "reserve-2", claimsAfterPinsInASpike(t, 24), "a payment is claimed after the spike")
 }
 
 // At this rate a coin pays for one close, and leaves next to nothing for its claim.

@@ -1,0 +1,78 @@
+package channel_test
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"harborlane.example/spliced/internal/base/ln"
+	"harborlane.example/spliced/internal/lab/openbugs"
+	"harborlane.example/spliced/internal/lab/rig"
+)
+
+// Only a bid at the market's rate shows that a close is pinned, and eight of those would take the whole reserve.
+func TestNamedPeersClosesThatBeginInASpikeLeaveEnoughForAllThatWasAdmitted(t *testing.T) {
+	t.Parallel()
+	for _, closes := range []int{0, 1, 3, 9} {
+		t.Run(fmt.Sprint(closes), func(t *testing.T) {
+			t.Parallel()
+			s := newSmallReserveFor(t, 9, true)
+			if closes > 0 {
+				s.Fund([]*rig.Node{s.hub}, slices.Repeat([]ln.Sat{oneClose + coinCost}, closes)...)
+			}
+			var ends []*rig.End
+			for i, e := range s.payers {
+				if i == closes-1 || i == 8 {
+					pass(s.World, 25)
+				}
+				if _, held := s.admitted([]*rig.End{e}); held != nil {
+					ends = append(ends, e)
+					vanish(e)
+					settling(s.World, e.Far, held[0])
+				}
+			}
+			require.Len(t, ends, closes)
+			if closes == 0 {
+				return
+			}
+			last := ends[closes-1]
+			for _, e := range ends[:closes-1] {
+				s.Chain.Hold(e.Far.View().Funding)
+			}
+			s.Chain.SetFeeRate(ln.SatPerVByte(24))
+			pass(s.World, blocksLeft(s.World, ends[0]))
+			s.Chain.SetFeeRate(ln.SatPerVByte(5))
+			pass(s.World, blocksLeft(s.World, last))
+			s.Must(s.claimed(last), "a payment is claimed after the spike")
+		})
+	}
+}
+
+func TestStrangersThatFillTheWalletsCoverStopNoNamedPeer(t *testing.T) {
+	t.Parallel()
+	s := newSmallReserveFor(t, 1, true)
+	s.Fund([]*rig.Node{s.hub}, oneClose+coinCost)
+	var strangers []*rig.End
+	for i := range 2 {
+		n := s.Node(fmt.Sprint("stranger", i), rig.Options{Features: rig.Standard(), AnchorReserve: 100_000})
+		s.Fund([]*rig.Node{n}, rig.Coin)
+		strangers = append(strangers, s.Open(n, 1_000_000, 0, s.hub)[0])
+	}
+	ends, _ := s.admitted(append(strangers, s.payers...))
+	require.Equal(t, []*rig.End{strangers[0], s.payers[0]}, ends)
+}
+
+// The payee's window does not protect the hub's timeout, which needs a coin.
+func TestOpenBugAHubWithAnEmptyWalletForwardsToAPayeeWithAClaimWindow(t *testing.T) {
+	t.Parallel()
+	w := rig.New(t, 1)
+	payer, payee := w.Node("payer", rig.Options{}), w.Node("payee", rig.Options{})
+	hub := w.Node("hub", rig.Options{Hub: true, AnchorReserve: 100_000})
+	w.Fund([]*rig.Node{payer, payee}, rig.Coin)
+	from, to := w.Open(payer, 1_000_000, 0, hub)[0], w.Open(payee, 1_000_000, 500_000_000, hub)[0]
+	from.Hold(to, smallPayment.Msat())
+	w.Run()
+	openbugs.Expect(t, "reserve-2", to.View().HTLCs == 0, "a hub forwards only what it could pay to time out")
+}
