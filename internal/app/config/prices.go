@@ -11,10 +11,10 @@ func (d Dir) Prices() (*op.Prices, error) {
 	if err != nil {
 		return nil, err
 	}
-	price := func(base, ppm int64) op.Price { return op.Price{Base: ln.Msat(base), PPM: uint32(ppm)} }
+	fees := func(p ln.Policy) op.Price { return op.Price{Base: p.BaseFee, PPM: p.FeePPM} }
 	return &op.Prices{
-		Forwarding: price(c.Forwarding.BaseFeeMsat, c.Forwarding.FeePPM),
-		Trampoline: price(c.Trampoline.BaseFeeMsat, c.Trampoline.FeePPM),
-		Liquidity:  price(c.Liquidity.MinFeeMsat, c.Liquidity.FeePPM),
+		Forwarding: fees(c.Policy()),
+		Trampoline: fees(c.relayPrice()), // A node relays until it restarts, whatever trampoline.relay says now.
+		Liquidity:  op.Price{Base: ln.Msat(c.Liquidity.MinFeeMsat), PPM: uint32(c.Liquidity.FeePPM)},
 	}, nil
 }

@@ -19,12 +19,17 @@ type Trampoline struct {
 
 var defaultTrampoline = Trampoline{Relay: true, BaseFeeMsat: 2000, FeePPM: 1000, ExpiryDeltaBlocks: 576}
 
-// TrampolinePrice is zero unless the node relays. It is never below what a forward costs.
-func (c *Config) TrampolinePrice() (price ln.Policy) {
-	t, f := c.Trampoline, c.Forwarding
-	if c.Role != Hub || !t.Relay {
-		return price
+// TrampolinePrice is zero unless the node relays.
+func (c *Config) TrampolinePrice() ln.Policy {
+	if c.Role != Hub || !c.Trampoline.Relay {
+		return ln.Policy{}
 	}
+	return c.relayPrice()
+}
+
+// relayPrice is never below what a forward costs.
+func (c *Config) relayPrice() ln.Policy {
+	t, f := c.Trampoline, c.Forwarding
 	return ln.Policy{
 		BaseFee: ln.Msat(max(t.BaseFeeMsat, f.BaseFeeMsat)), FeePPM: uint32(max(t.FeePPM, f.FeePPM)),
 		ExpiryDelta: uint16(max(t.ExpiryDeltaBlocks, f.ExpiryDeltaBlocks+bolt3.ClaimWindow)),

@@ -49,9 +49,9 @@ type Request struct {
 // Reprice changes what we ask for a relay.
 func (py *Payer) Reprice(price ln.Policy) { py.cfg.Price = price }
 
-// Underpaid returns the failure for a request that does not pay our price, or nil.
+// Underpaid returns the failure for a request that does not pay our price, or nil. The price that it names would be taken.
 func (py *Payer) Underpaid(r *Request) *onion.Failure {
-	price := py.cfg.Price
+	price := raised(py.cfg.Price, r.Payload.Amount, r.Fee, 0)
 	if r.In.Amount-r.Payload.Amount < max(r.Fee, price.Fee(r.Payload.Amount)) || int64(r.In.Expiry)-int64(r.Payload.Expiry) < int64(price.ExpiryDelta) {
 		return &onion.Failure{Code: onion.TrampolineFeeOrExpiry, Price: price}
 	}

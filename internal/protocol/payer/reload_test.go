@@ -23,3 +23,13 @@ func TestAConnectedPhoneLearnsAReloadedTrampolinePrice(t *testing.T) {
 		require.Equal(t, fees.In(price), w.phone.View().Trampoline, "whatever the init said")
 	}
 }
+
+func TestARelayNamesAPriceThatItWouldTake(t *testing.T) {
+	t.Parallel()
+	w := newNetwork(t, setup{})
+	w.hub.Reload(op.Prices{Forwarding: op.Price{Base: rig.Policy.BaseFee, PPM: rig.Policy.FeePPM}, Trampoline: op.Price{Base: 1}})
+	w.Run()
+	p := w.invoice(w.payee, small).paidBy(w.phone.Node)
+	require.Equal(t, op.PaymentSucceeded, p.Status, p.Failure)
+	require.GreaterOrEqual(t, p.Fee, rig.Policy.Fee(small))
+}
