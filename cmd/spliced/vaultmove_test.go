@@ -39,6 +39,25 @@ func TestEveryVaultThatWasLeftUnheardIsTold(t *testing.T) {
 	}
 }
 
+func TestASuccessorTellsAVaultThatWasLeftUnheard(t *testing.T) {
+	v := newVaulted(t, true)
+	first := v.vault
+	v.awaitSeal(v.alice)
+	v.alice.Stop(syscall.SIGTERM)
+	first.Stop()
+	v.vault = keepertest.New(t, "vault").Start()
+	v.alice.Text("vault", "set", "--accept-risk", v.vault.Address, "--vault-token", v.vault.Token)
+	clitest.Start(v.alice)
+	v.awaitSeal(v.alice)
+	v.alice.Stop(syscall.SIGTERM)
+
+	first.Start()
+	next := v.restore("next")
+	v.Until("it has been told", func() bool { return !strings.Contains(next.Read("data/vault.json"), "Former") })
+	v.vault = first
+	require.Contains(t, v.refuseRestore("--from-vault").Message, "has left")
+}
+
 func TestAWalletFromTheSeedReplacesItsPredecessorsStateOnlyAtTheUsersWord(t *testing.T) {
 	v := newVaulted(t, true)
 	v.awaitSeal(v.alice)

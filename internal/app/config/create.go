@@ -158,7 +158,7 @@ func (d Dir) found(c *Config, settings func() ([]byte, error), secrets Secrets) 
 		return err
 	}
 	if secrets.Tenancy != nil {
-		if err := d.SaveEnrolment(Enrolment{Present: secrets.Tenancy}); err != nil {
+		if err := d.SaveEnrolment(Enrolment{Present: secrets.Tenancy, Formers: secrets.Formers}); err != nil {
 			return err
 		}
 	}

@@ -51,6 +51,8 @@ type Secrets struct {
 	Inherited *replica.Inheritance
 	// Tenancy is set if a restore has claimed the wallet at a vault.
 	Tenancy *Tenancy
+	// Formers are those of the device that it has taken over from.
+	Formers []Tenancy
 }
 
 // NewSecrets makes the secrets of a new node.

@@ -33,10 +33,7 @@ func (e Enrolment) Line() []shipping.Ancestor {
 }
 
 // Tenancy is a claim at one vault.
-type Tenancy struct {
-	Vault string
-	Claim shipping.Claim
-}
+type Tenancy = shipping.Tenancy
 
 func (d Dir) enrolmentPath() string { return filepath.Join(d.Data(), "vault.json") }
 

@@ -30,5 +30,5 @@ func TestAnEnrolmentOfFormat9KeepsItsFormerVault(t *testing.T) {
 	require.NoError(t, os.WriteFile(d.enrolmentPath(), []byte(`{"Former":{"Vault":"there","Claim":{"ID":[7]}}}`), 0o600))
 	e, err := d.Enrolment()
 	require.NoError(t, err)
-	require.Equal(t, Enrolment{Formers: []Tenancy{{"there", shipping.Claim{ID: shipping.ClaimID{7}}}}, Unchecked: true}, e)
+	require.Equal(t, Enrolment{Formers: []Tenancy{{Vault: "there", Claim: shipping.Claim{ID: shipping.ClaimID{7}}}}, Unchecked: true}, e)
 }

@@ -61,7 +61,7 @@ func (s Setup) enrol() (*node.Vault, error) {
 		}
 	}
 	dialer, err := s.dialer(e.Present.Vault)
-	return &node.Vault{Dialer: dialer, Token: s.Config.Vault.Token, Claim: e.Present.Claim}, err
+	return &node.Vault{Dialer: dialer, Token: s.Config.Vault.Token, Claim: e.Present.Claim, Formers: e.Formers}, err
 }
 
 // SetVault has a stopped phone enrol with a vault at its next start, or do without one. It first leaves the vault that it has.

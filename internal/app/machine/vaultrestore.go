@@ -181,6 +181,7 @@ func (v *VaultCopy) tryClaim(ctx context.Context, secrets *config.Secrets, ifOpe
 	}
 	v.config.Wallet.RestoreHeight = int64(lineage.Birth)
 	secrets.Tenancy, secrets.Backup = &config.Tenancy{Vault: v.config.Vault.Address, Claim: claim}, v.groups
+	secrets.Formers = v.stored.Formers()
 	secrets.Inherited = &replica.Inheritance{Imprint: lineage.Imprint, Rollbacks: lineage.Rollbacks}
 	// The shard does the same when it starts with this claim, but the wallet may leave the vault before that.
 	return v.stored.Amend(group.Shard(0), func(rows group.Store) { channel.UnconfirmStored(rows, v.stored.Ring) })

@@ -18,6 +18,8 @@ type Vault struct {
 	Dialer link.Dialer
 	Token  string
 	Claim  shipping.Claim
+	// Formers are as in a shipping.Config.
+	Formers []shipping.Tenancy
 }
 
 // vaulted joins a node to its vault. A nil one is that of a node which has none.
@@ -36,7 +38,7 @@ func newVaulted(cfg *Config) *vaulted {
 	dialer.OnNotice = func(any) { v.shipper.AskedToSeal() } // The vault has no other.
 	v.client = client.New(dialer)
 	v.shipper = shipping.New(shipping.Config{
-		Ring: cfg.Ring, Claim: v.Claim, Token: v.Token, Imprint: cfg.Host.Disk().Imprint, Birth: cfg.Birth, Call: v.client.Send, Log: cfg.Log,
+		Ring: cfg.Ring, Claim: v.Claim, Formers: v.Formers, Token: v.Token, Imprint: cfg.Host.Disk().Imprint, Birth: cfg.Birth, Call: v.client.Send, Log: cfg.Log,
 	})
 	return v
 }

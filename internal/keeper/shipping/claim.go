@@ -16,11 +16,11 @@ type ClaimID [16]byte
 
 // Claim is a directory's right to write a wallet's chain. A new one supersedes the last as soon as the vault has its first entry.
 type Claim struct {
-	ID ClaimID
+	ID ClaimID `cbor:"1,keyasint"`
 	// Restored is false for a wallet that has enrolled by itself.
-	Restored bool
+	Restored bool `cbor:"2,keyasint,omitzero"`
 	// Ancestors are the claims that this one has taken over from, newest first.
-	Ancestors []Ancestor
+	Ancestors []Ancestor `cbor:"3,keyasint,omitempty"`
 }
 
 // Ancestor is an earlier claim, as far as a later one has inherited it. Its device can go on from there only if the vault loses the later claim.

@@ -113,6 +113,9 @@ func (g *gate) finish() (call *flight, wake time.Time) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	defer s.publish()
+	if g.Self() == shard && g.journal.first.Seq == 0 && !s.cfg.Leave && s.state != Superseded {
+		g.storeFormers(s.cfg.Formers)
+	}
 	recorded := g.record()
 	g.hold()
 	if s.state == Superseded {

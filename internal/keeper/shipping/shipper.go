@@ -32,6 +32,8 @@ import (
 type Config struct {
 	Ring  *keys.Ring
 	Claim Claim
+	// Formers have yet to hear that the wallet has left them.
+	Formers []Tenancy
 	// Token enrols the wallet, if the vault does not know it.
 	Token string
 	// Imprint and Birth are the node's, as in a Lineage.
