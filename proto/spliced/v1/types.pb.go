@@ -86,11 +86,11 @@ type GuardStatus int32
 const (
 	// The node has no watchtower, or the channel is closed.
 	GuardStatus_GUARD_STATUS_UNSPECIFIED GuardStatus = 0
-	// The peer's commitments have no branch for a tower. An upgraded hub adds it in the next payments.
+	// The peer's commitments have no branch for a tower. An upgraded hub adds it on the next connection.
 	GuardStatus_GUARD_STATUS_AWAITS_PEER GuardStatus = 1
 	// The funding has had commitments without that branch. They stay valid until any splice locks.
 	GuardStatus_GUARD_STATUS_AWAITS_SPLICE GuardStatus = 2
-	// The tower has yet to answer since the node started, or has failed, refused or fallen behind since.
+	// The tower lacks something that it would need to save the channel, or could not act in time.
 	GuardStatus_GUARD_STATUS_AWAITS_TOWER GuardStatus = 3
 	GuardStatus_GUARD_STATUS_GUARDED      GuardStatus = 4
 )
