@@ -18,9 +18,10 @@ func namedClient(m *clitest.Machine, name, methods, limit string) api.Client {
 func TestRevokingATokenCancelsItsSplicesAndRotatingItDoesNot(t *testing.T) {
 	t.Parallel()
 	m := newMerchant(t, "")
-	payout := &pb.SpliceOutRequest{IdempotencyKey: "payout", Channel: m.channel, AmountSat: 100_000, Address: m.hub.Text("address")}
-	queue := func(c api.Client) *pb.Splice {
-		queued, err := c.SpliceOut(t.Context(), payout)
+	address := m.hub.Text("address")
+	// Each token has the same key, and an amount of its own, since the very same request would be taken for another's retry.
+	queue := func(c api.Client, sat int64) *pb.Splice {
+		queued, err := c.SpliceOut(t.Context(), &pb.SpliceOutRequest{IdempotencyKey: "payout", Channel: m.channel, AmountSat: sat, Address: address})
 		require.NoError(t, err)
 		return queued.Splice
 	}
@@ -33,18 +34,18 @@ func TestRevokingATokenCancelsItsSplicesAndRotatingItDoesNot(t *testing.T) {
 		}
 		return byOwner
 	}
-	queue(withToken(m.Machine, m.Text("token", "admin")))
-	queue(namedClient(m.Machine, "limited", "SpliceOut", "500000sat"))
-	queue(namedClient(m.Machine, "unlimited", "SpliceOut", "none"))
-	queue(namedClient(m.Machine, "spared", "SpliceOut", "none"))
-	queue(withToken(m.Machine, m.Text("token", "rotate", "limited")))
+	queue(withToken(m.Machine, m.Text("token", "admin")), 100_000)
+	queue(namedClient(m.Machine, "limited", "SpliceOut", "500000sat"), 100_001)
+	queue(namedClient(m.Machine, "unlimited", "SpliceOut", "none"), 100_002)
+	queue(namedClient(m.Machine, "spared", "SpliceOut", "none"), 100_003)
+	queue(withToken(m.Machine, m.Text("token", "rotate", "limited")), 100_001)
 	require.Equal(t, map[string]string{"": "queued", "limited": "queued", "unlimited": "queued", "spared": "queued"}, statuses())
 
 	require.Len(t, clitest.Answer[pb.RevokeTokenResponse](m.Machine, "token", "revoke", "limited").Cancelled, 1)
 	require.Regexp(t, "cancelled .* payout", m.Text("token", "revoke", "unlimited"))
 	require.Equal(t, map[string]string{"": "queued", "limited": "cancelled", "unlimited": "cancelled", "spared": "queued"}, statuses())
 	require.Empty(t, clitest.Answer[pb.RevokeTokenResponse](m.Machine, "token", "revoke", "limited").Cancelled)
-	require.Equal(t, pb.SpliceStatus_SPLICE_STATUS_CANCELLED, queue(withToken(m.Machine, m.Text("token", "rotate", "limited"))).Status)
+	require.Equal(t, pb.SpliceStatus_SPLICE_STATUS_CANCELLED, queue(withToken(m.Machine, m.Text("token", "rotate", "limited")), 100_001).Status)
 
 	m.Text("splice", "cancel", m.channel, "--splice-key", "payout", "--key-owner", "spared")
 	require.Equal(t, map[string]string{"": "queued", "limited": "cancelled", "unlimited": "cancelled", "spared": "cancelled"}, statuses())

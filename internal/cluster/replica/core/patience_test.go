@@ -22,6 +22,7 @@ func TestALeaderThatNobodyCanReplaceOutlastsItsPartnersStall(t *testing.T) {
 	require.Empty(t, w.machines[0].status().Reason)
 
 	w.machines[1].crash()
+	require.True(t, w.run(8*time.Second, func() bool { return w.machines[0].status().Blocked }), "the alert does not wait for it to step down")
 	w.run(15*time.Second, nil)
 	require.Equal(t, core.Nobody, w.machines[0].status().Leader, "it does not wait for good")
 }

@@ -86,6 +86,7 @@ func (r *replica) status() Status {
 			status.Reason, status.Blocked = "nothing is committed: a majority of the group's machines, not counting one that is sidelined, must have disks that answer", true
 		} else if s != nil && s.lonely() {
 			status.Reason = "nothing is committed: a majority of the group's machines must be running and reach each other"
+			status.Blocked = s.withoutSay() != Nobody && s.missesPartner(rejoin.GraceTicks) // as soon as if it had stepped down
 		}
 	case s == nil || !s.member():
 		status.Role = Elsewhere
