@@ -89,6 +89,8 @@ That lasts for 30 days, or until `Recover` says that the retries have ended. The
 **Tests.** `TestAPaymentToAnAddressThatIsRetriedAfterARecoveryGetsNoSecondInvoice` replaces the expected failure. See also `TestAKeyWithNoHistoryNeitherPaysNorFailsLongAfterARecovery`, `TestAKeyWithNoHistoryIsUnknownUntilTheRetriesHaveEnded`,
 and the simulator's `TestARestoredHubCarriesOutNoKeyAgainThatHasNoHistory`, whose seeds `TestAKeyWithNoHistoryIsCaughtBeingCarriedOutTwice` plays without the rule.
 
+At first a keysend went by its own machine's format, so one that had yet to hear of the finalizing left the mark out. It now asks the key's shard first (`TestAMachineHearsTheClustersFormatBeforeItGoesByIt`).
+
 **Cost.** After a restore, a program that sends keys and no history can make none of these three payments until its operator or app has ended the wait. It needs format 10.
 
 **Where the rule stops, and why.**

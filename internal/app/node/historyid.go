@@ -46,6 +46,9 @@ func WithoutHistory(ctx context.Context) context.Context {
 }
 
 // lacksHistory is for op.BindKey.NoHistory.
-func lacksHistory(ctx context.Context) bool {
-	return ctx.Value(noHistoryKey{}) != nil && format.Has(format.AwaitedRetries)
+func (n *Node) lacksHistory(ctx context.Context, key string) (bool, error) {
+	if ctx.Value(noHistoryKey{}) == nil {
+		return false, nil
+	}
+	return n.clusterHas(ctx, format.AwaitedRetries, n.shardOf([]byte(key)))
 }

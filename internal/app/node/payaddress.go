@@ -105,7 +105,10 @@ func (n *Node) fetchOnce(ctx context.Context, arrived time.Time, key string, cho
 	if err != nil {
 		return "", unheard(err)
 	}
-	b := &op.BindKey{Key: key, Salt: bound.Salt, Digest: digest, NoHistory: lacksHistory(ctx)}
+	b := &op.BindKey{Key: key, Salt: bound.Salt, Digest: digest}
+	if b.NoHistory, err = n.lacksHistory(ctx, key); err != nil {
+		return "", err
+	}
 	kept := sha256.Sum256(b.Digest[:])
 	var obstacle error
 	if len(b.Salt) == 0 {

@@ -97,8 +97,12 @@ func (n *Node) Keysend(ctx context.Context, r *Keysend) (*op.Payment, error) {
 	if err := n.claim(ctx, pay.Key, SpendingKeys, func(key string) [32]byte { return bindingOf(key).Digest }); err != nil {
 		return nil, err
 	}
+	noHistory, err := n.lacksHistory(ctx, pay.Key)
+	if err != nil {
+		return nil, err
+	}
 	b := bindingOf(pay.Key)
-	b.Salt, b.NoHistory = make([]byte, saltSize), lacksHistory(ctx)
+	b.Salt, b.NoHistory = make([]byte, saltSize), noHistory
 	rand.Read(b.Salt)
 	if r.Key != "" {
 		tag := ln.NewKeysendTag(n.ring.Secret("keysend tag", b.Digest[:]), r.Payee)
