@@ -24,6 +24,7 @@ func TestARevocationStopsASpliceThatIsStillOnItsWay(t *testing.T) {
 		made, err := admin.ListSplices(ctx, &op.ListSplices{Channel: request.Channel})
 		require.NoError(t, err)
 		require.Empty(t, made)
+		require.True(t, hasCode(errOf(admin.RequestSplice(ctx, &op.RequestSplice{Key: "k", Channel: request.Channel, Amount: request.Amount})), op.Conflict))
 		require.NoError(t, errOf(admin.RequestSplice(ctx, &op.RequestSplice{Key: "k", Channel: request.Channel, Amount: request.Amount - 1})))
 	})
 }

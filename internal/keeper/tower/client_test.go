@@ -79,6 +79,17 @@ func TestATowerInTroubleRaisesAnAlarmAndBlocksNoWait(t *testing.T) {
 	s.requireGuard(op.GuardAwaitsTower)
 }
 
+// The unanswered call had the payment's claims, so the state after the payment is news, which gets one try.
+func TestASilentTowerHoldsUpAWaitForOneTryAfterALargePayment(t *testing.T) {
+	s := plainScene(t)
+	s.tower.Silent = true
+	s.payPhone(stake)
+	require.NotEmpty(t, s.duty())
+	s.Advance(3 * time.Second)
+	require.Empty(t, s.duty())
+	s.requireGuard(op.GuardAwaitsTower)
+}
+
 func TestATowerThatIsWellAgainHearsOfAGainAtOnceOrAtTheEndOfTheRun(t *testing.T) {
 	s := plainScene(t)
 	outage := func() {

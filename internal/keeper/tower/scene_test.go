@@ -61,11 +61,17 @@ func (s *scene) height() int32 { return s.Chain.Tip().Height }
 // payPhone lets the payment leave the commitments, and the tower hear of it.
 func (s *scene) payPhone(amount ln.Sat) {
 	p := s.hub.Pay(s.phone, amount.Msat())
-	if amount <= 100_000 { // A larger one may wait for the tower.
-		p.Succeeds()
+	var wait time.Duration
+	switch {
+	case amount <= 100_000, s.tower.Down:
+	case s.tower.Silent:
+		wait = 2 * time.Second
+	default:
+		wait = 100 * time.Millisecond // The upload of its claims may have to follow another.
 	}
-	s.Advance(3 * time.Second)
+	s.Advance(wait)
 	p.Succeeds()
+	s.Advance(3*time.Second - wait)
 }
 
 func (s *scene) switchOff() {

@@ -32,6 +32,17 @@ func TestATowerPunishesForPhonesThatAreOffForGood(t *testing.T) {
 	}
 }
 
+func TestATowerDefeatsEachTheftInACalmWorld(t *testing.T) {
+	t.Parallel()
+	counts := []string{"payments claimed by the tower", "balances swept by the tower", "second stages swept by the tower", "payments claimed on a phone's own commitment"}
+	require.Len(t, counts, len(towerThefts))
+	for theft, name := range counts {
+		r := Run(1, Options{Corner: "towers", Without: Faults(), sabotage: func(w *world) { w.tower.theft = theft }})
+		require.NoError(t, r.Err, "theft %d", theft)
+		require.Positive(t, r.Counts[name], name)
+	}
+}
+
 func TestATowerThatDropsUpdatesIsCaughtInEachTheft(t *testing.T) {
 	t.Parallel()
 	for theft := range towerThefts {

@@ -64,6 +64,13 @@ func TestAKeyThatComesSoonAfterARecoveryDoesNotReadAsFailed(t *testing.T) {
 	require.Equal(t, op.Rejected, fetch())
 }
 
+func TestAKeysendThatIsRepeatedWithinHalfAnHourOfARecoveryIsUnknown(t *testing.T) {
+	t.Parallel()
+	w, pay := afterLostPayment(t, 0)
+	w.Sim.Skip(25 * time.Minute)
+	require.Equal(t, op.PaymentUnknown, w.tryPayment(asKeysend(pay, 1)).Status)
+}
+
 func TestARetryableFailureOfAnInvoiceThatMayBePaidReadsAsUnknownAndCanBeRetried(t *testing.T) {
 	t.Parallel()
 	w, _ := afterLostPayment(t, time.Minute)
