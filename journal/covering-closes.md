@@ -37,7 +37,7 @@ The scenes of `pinnedcoins_test.go` count on a close that has only 18 blocks, an
 
 ## Named peers
 
-They were outside the rule at first, and 100,000 sat was then too little for eight of their closes at 24 sat/vB. From format 10 their plain HTLCs count toward `risk.NamedFees`, a second pool with the same limit.
+They were outside the rule at first, and 100,000 sat was then too little for eight of their closes at 24 sat/vB. From format 10 their plain HTLCs count toward `risk.NamedFees`, a second pool whose limit is the [whole cover](bugs/plumb-3-held-payments-stop-named-peers.md).
 One pool for both would be exact, but a stranger with 2,000,000 sat could then stop all of a hub's routing. With both pools full, the wallet covers the closes at half the planned rate.
 
 A routing peer's payments now wait for a lease as a stranger's do, and are `busy` when the wallet is too small, or when a new leader finds the control group silent for 2 s. Its channel's HTLCs are counted at each save, which has not been timed.

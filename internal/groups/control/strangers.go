@@ -36,8 +36,12 @@ type lender struct {
 
 func (c *control) lender(class risk.Class) lender {
 	limit := c.Strangers.Most(class)
-	if class == risk.CloseFees || class == risk.NamedFees {
+	switch class {
+	case risk.CloseFees:
 		limit = c.wallet.CloseCover()
+	case risk.NamedFees: // Any stranger can make windowed forwards, so those must not lower it.
+		limit = c.wallet.WholeCover()
+	case risk.Plain, risk.Windowed:
 	}
 	return lender{c.env, c.box, c.slots, class, limit}
 }

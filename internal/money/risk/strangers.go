@@ -24,7 +24,7 @@ const (
 	Windowed
 	// CloseFees has what it would cost to close the channels with Plain HTLCs. Its limit is the wallet's money, which only the control group knows.
 	CloseFees
-	// NamedFees is CloseFees for named peers. It has the same limit in a pool of its own, so that strangers cannot stop their payments.
+	// NamedFees is CloseFees for named peers. It is a pool of its own, so that strangers' channels cannot stop their payments.
 	NamedFees
 )
 

@@ -76,3 +76,30 @@ func TestOpenBugAHubWithAnEmptyWalletForwardsToAPayeeWithAClaimWindow(t *testing
 	w.Run()
 	openbugs.Expect(t, "reserve-2", to.View().HTLCs == 0, "a hub forwards only what it could pay to time out")
 }
+
+// Anybody can make forwards with a claim window, and the hub refuses none.
+func TestAStrangersHeldPaymentsLeaveANamedPeerItsCover(t *testing.T) {
+	t.Parallel()
+	s := newSmallReserveFor(t, 1, true)
+	s.Fund([]*rig.Node{s.hub}, oneClose+coinCost)
+	sender, holder := s.Node("sender", rig.Options{}), s.Node("holder", rig.Options{})
+	s.Fund([]*rig.Node{sender, holder}, rig.Coin)
+	from, to := s.Open(sender, 1_000_000, 0, s.hub)[0], s.Open(holder, 1_000_000, 500_000_000, s.hub)[0]
+	for range 4 {
+		from.Hold(to, smallPayment.Msat())
+	}
+	pass(s.World, 2)
+	require.Equal(t, 4, to.View().HTLCs)
+	ends, _ := s.admitted(s.payers)
+	require.Len(t, ends, 1)
+}
+
+// A stranger can send such payments through a routing peer.
+func TestOpenBugPaymentsHeldOnOneNamedPeersChannelStopAnothers(t *testing.T) {
+	t.Parallel()
+	s := newSmallReserveFor(t, 2, true)
+	s.Fund([]*rig.Node{s.hub}, 3*oneClose)
+	require.NotEmpty(t, holdMany(s.World, s.payers[0], 9, smallPayment))
+	ends, _ := s.admitted(s.payers[1:])
+	openbugs.Expect(t, "plumb-3", len(ends) == 1, "one named peer's payments leave room for another's")
+}

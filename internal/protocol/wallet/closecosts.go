@@ -67,15 +67,19 @@ func (w *Wallet) forCloses() ln.Sat {
 	return kept
 }
 
-// CloseCover is the money that could pay for the closes of strangers with plain HTLCs. It is what the coins that are free,
-// coming or lent to closes are worth at risk.PlannedRate, less what the timeouts of windowed forwards need.
-func (w *Wallet) CloseCover() (cover ln.Sat) {
+// WholeCover is the money that could pay for closes: what the coins that are free, coming or lent to closes are worth at risk.PlannedRate.
+func (w *Wallet) WholeCover() (cover ln.Sat) {
 	for _, row := range w.View().Coins {
 		c := w.coins[row.OutPoint]
 		if row.ReservedBy == "" || row.ReservedBy == anchorOwner || c.Owner != "" && c.Claimant != 0 {
 			cover += max(0, row.Amount-risk.PlannedRate.Fee(bolt3.KeyInputWeight))
 		}
 	}
+	return cover
+}
+
+// CloseCover is what the timeouts of windowed forwards leave of that for the closes of strangers with plain HTLCs.
+func (w *Wallet) CloseCover() ln.Sat {
 	// The shards report at different moments, so the last block's sum counts until this one's has passed it.
 	var last, latest ln.Sat
 	for _, r := range w.closeReports {
@@ -86,5 +90,5 @@ func (w *Wallet) CloseCover() (cover ln.Sat) {
 			last += r.timeouts
 		}
 	}
-	return max(0, cover-max(last, latest))
+	return max(0, w.WholeCover()-max(last, latest))
 }
