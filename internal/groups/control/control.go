@@ -102,6 +102,8 @@ type control struct {
 	webhooks    *webhooks.Registry
 	trust       halt.Gate
 	upgrades    upgrade.Control
+	// endLease withdraws the callbacks that wait for the chain.
+	endLease func()
 	// lentBy is the map by which the limits on strangers were last shared out.
 	lentBy *slot.Map
 	// swapInAt is the height at which deposits were last offered to the shard.
@@ -122,7 +124,10 @@ func Start(cfg Config) group.Start {
 			hasRun = true
 			return false
 		})
-		c := &control{Config: cfg, env: env, box: mail.Open(env), wallet: wallet.Load(env, cfg.Ring, cfg.Chain)}
+		cfg := cfg
+		var endLease func()
+		cfg.Chain, endLease = chain.Lease(cfg.Chain)
+		c := &control{Config: cfg, endLease: endLease, env: env, box: mail.Open(env), wallet: wallet.Load(env, cfg.Ring, cfg.Chain)}
 		c.moves = move.OpenPlanner(move.Node{Config: cfg.Moves, Shards: cfg.Shards, Hub: cfg.Coordinator, Log: cfg.Log}, env, c.box)
 		c.slots = c.moves.Directory()
 		c.refusals = refusal.Open(env, cfg.Clock)
@@ -205,7 +210,10 @@ func (c *control) Priority() group.Priority {
 }
 
 // Stop implements group.App.
-func (c *control) Stop() { c.blocks.Stop() }
+func (c *control) Stop() {
+	c.endLease()
+	c.blocks.Stop()
+}
 
 func (c *control) handle(event any) {
 	if c.moves.Handle(event) {
