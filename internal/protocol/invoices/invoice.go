@@ -206,7 +206,7 @@ func (reg *Registry) withdraw(inv *invoice, status op.InvoiceStatus) {
 	if s := reg.sets[inv.Hash]; s != nil {
 		reg.giveBack(s, (*part).rejection)
 	}
-	inv.Received, inv.Inherited = 0, inv.Created.Before(reg.restore.Began())
+	inv.Received, inv.Inherited = 0, reg.restore.Inherits(inv.Created)
 	reg.setStatus(inv, status)
 }
 

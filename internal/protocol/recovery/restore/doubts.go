@@ -13,8 +13,10 @@ import (
 // Restored reports whether the shard has ever been.
 func (rv *Reviewer) Restored() bool { return rv.review != nil }
 
-// Began is when this run of the shard did.
-func (rv *Reviewer) Began() time.Time { return rv.outset.At }
+// Inherits reports whether a record of that date may be from before this run of the shard.
+func (rv *Reviewer) Inherits(created time.Time) bool {
+	return created.Before(rv.outset.At) || rv.resumed && !created.After(rv.newest)
+}
 
 // Covers reports whether a review is under way, and the stale disk may have had a record of that date.
 func (rv *Reviewer) Covers(created time.Time) bool {

@@ -306,3 +306,25 @@ func TestARecoveryFromBeforeTheUpgradeAwaitsNoRetries(t *testing.T) {
 		rig.Answer[op.Bound](s.World, call)
 	})
 }
+
+func TestAPayeeThatResumesOnASlowClockDeniesNoPayment(t *testing.T) {
+	for _, restarts := range []bool{false, true} {
+		s := newSale(t, false)
+		disk := s.payee.Backup()
+		require.Equal(t, "succeeded", s.ask(s.payer, s.pay))
+		s.Advance(time.Second)
+		s.Sim.SetClock(t, -time.Minute)
+		s.payee.ResumeOpen(disk)
+		if restarts {
+			s.Run()
+			s.payee.Crash()
+		}
+		cancel := s.payee.Shard().Call(&op.CancelInvoice{Hash: s.pay.Hash})
+		s.Advance(3 * time.Minute)
+		require.Equal(t, op.Unavailable, rig.Answer[op.Error](s.World, cancel).Code)
+		require.Equal(t, "open", s.invoice(), "although it is past its expiry")
+		s.Heal()
+		s.end(s.payee)
+		require.Equal(t, "unknown", s.invoice())
+	}
+}

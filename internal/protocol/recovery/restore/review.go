@@ -36,6 +36,8 @@ type Reviewer struct {
 	files  *lastCopy
 	// copied and resumed are as their methods say.
 	copied, resumed bool
+	// newest is zero unless this run began unconfirmed. No row that it began with is later, whatever the lost device's clock said.
+	newest time.Time
 	// review is nil unless a disk has proved old.
 	review *review
 	// recovered is when the operator ended a halt, if that was since the outset.
@@ -96,7 +98,7 @@ func (rv *Reviewer) Start(tables Tables, imprint uint64, nextExpiry time.Time) {
 		rv.saveCopy()
 	}
 	rv.outset, rv.review = outset{rv.env.Now(), rv.files.FirstExpiry}, switchkit.Load[review](rv.env, []byte(keyspace.Review))
-	rv.resumed = rv.Unconfirmed()
+	rv.noteResumed()
 }
 
 // ProcessBegan takes the zero time, or the start of a lone hub's process. A move restarts the shard, but no disk can have gone back since then.
@@ -257,7 +259,7 @@ func (rv *Reviewer) replaceReview(frozen bool, rollback uint32) {
 	if rv.shard.Feed == nil {
 		return
 	}
-	next := &review{outset: rv.outset, Table: op.PaymentTable, Frozen: frozen, Rollback: rollback, AwaitsRetries: rv.AwaitsRetries()}
+	next := &review{outset: rv.outset, Table: op.PaymentTable, Frozen: frozen, Newest: rv.newest, Rollback: rollback, AwaitsRetries: rv.AwaitsRetries()}
 	if frozen {
 		next.Newest = rv.afterAllRecords()
 	}

@@ -26,8 +26,14 @@ func (rv *Reviewer) Copied() bool { return rv.copied }
 // Await comes before the first event. It takes the channels on which a lost state may have gone on.
 func (rv *Reviewer) Await(channels []ln.ShortID) {
 	rv.files.Awaited = slices.Compact(slices.Sorted(slices.Values(slices.Concat(rv.files.Awaited, channels))))
-	rv.resumed = rv.Unconfirmed()
+	rv.noteResumed()
 	rv.saveCopy()
+}
+
+func (rv *Reviewer) noteResumed() {
+	if rv.resumed = rv.Unconfirmed(); rv.resumed {
+		rv.newest = rv.afterAllRecords()
+	}
 }
 
 // Unconfirmed reports whether any of them has yet to get its Verdict.
@@ -40,7 +46,7 @@ func (rv *Reviewer) Awaits(channel ln.ShortID) bool {
 
 // Holds reports whether an unpaid invoice of that date must stay as it is, since a lost state may have been paid for it.
 func (rv *Reviewer) Holds(created time.Time) bool {
-	return rv.Unconfirmed() && !created.After(rv.outset.At)
+	return rv.Unconfirmed() && rv.Inherits(created)
 }
 
 // Resumed reports whether this run began so. A lost state may then have claimed any HTLC that it has inherited.
