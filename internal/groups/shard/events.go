@@ -121,6 +121,8 @@ func (s *shard) act(e *entry, event events.Event) {
 		s.inputs.check(e, ev)
 	case *events.CameBack:
 		s.env.Fence() // as for a new link
+	case *events.Outran:
+		s.env.Fence() // If it ran ahead of the vault, a second restore would close a channel that has had no payment.
 	case *events.Placed:
 		s.htlcSwitch.Name(ev.ShortID, e.Alias, e.Routing.IsPublic())
 	case *events.Announced:

@@ -112,6 +112,9 @@ func (s *session) sendUpdates() (until time.Time) {
 	case !lingers.IsZero() || c.commits.AwaitsRevocation() || !c.commits.CanSign() && !s.movesToTowerKeys() && !c.outrunsLost():
 	case !c.stranger.reserve(c):
 	case c.env.Signing.Admits(c.signingWork()):
+		if c.outrunsLost() && !c.commits.CanSign() {
+			c.raise(&events.Outran{})
+		}
 		s.signNext()
 	default:
 		return c.env.Now

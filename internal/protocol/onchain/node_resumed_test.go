@@ -69,3 +69,16 @@ func TestAResumedPhoneTakesNoPaymentUntilItsHubHasRevokedWhatItMayHaveLost(t *te
 	require.Equal(t, signed, w.payee.View().RemoteNumber, "a restart signs nothing more")
 	w.payee.Far.Pay(w.payee, stake.Msat()).Succeeds()
 }
+
+func TestTheEmptyCommitmentsOfAResumedPhoneWaitForItsVault(t *testing.T) {
+	t.Parallel()
+	w := newPhoneTown(t)
+	w.resumeBehind(2)
+	w.Run()
+	first, fences := w.payee.View().RemoteNumber, w.payee.Shard().Fences
+	w.Heal()
+	w.Advance(3 * time.Second)
+	signed := w.payee.View().RemoteNumber - first
+	require.Greater(t, signed, uint64(8))
+	require.GreaterOrEqual(t, uint64(w.payee.Shard().Fences-fences), signed)
+}

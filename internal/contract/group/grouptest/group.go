@@ -17,6 +17,8 @@ type Group struct {
 	Lagging bool
 	// Records counts the committed Steps that wrote or fenced, each of which would cost a flush.
 	Records int
+	// Fences counts those that fenced, whose messages would wait for a phone's vault.
+	Fences int
 	// Overrides, Rollbacks and Overrulings are what the App is told. Raise them only while the group is stopped.
 	Overrides, Rollbacks, Overrulings uint32
 	// OnWrite, if set, is shown each write as it is committed.
@@ -177,6 +179,9 @@ func (g *Group) flushOne() (effects []func()) {
 	}
 	if r.needsFlush() {
 		g.Records++
+	}
+	if r.fenced {
+		g.Fences++
 	}
 	return r.effects
 }

@@ -179,6 +179,9 @@ type (
 // CameBack is raised when a channel sends channel_reestablish on a connection that is not new.
 type CameBack struct{}
 
+// Outran is raised when a channel signs a commitment only to have the peer revoke one that a lost state may have signed.
+type Outran struct{}
+
 // Tell hands over a message for the peer of a closing channel, if that is connected and has our extension.
 type Tell struct{ Message lnwire.Message }
 
@@ -226,6 +229,7 @@ func (*Lost) event()          {}
 func (*NeedCoins) event()     {}
 func (*OpenFailed) event()    {}
 func (*Outdated) event()      {}
+func (*Outran) event()        {}
 func (*OwnClaim) event()      {}
 func (*Owes) event()          {}
 func (*PayerAbsent) event()   {}
