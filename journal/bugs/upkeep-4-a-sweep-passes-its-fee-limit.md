@@ -10,4 +10,4 @@ A transaction that 0.6.0 left unconfirmed has no stored limit, and is bumped as 
 
 **Tests.** `protocol/wallet/bumplimit_test.go` and `groups/control/bumplimit_test.go`.
 
-**Cost.** A transaction with a tight limit, and its change, wait until fees fall or the operator bumps it. The log says so in each block. Openings with a limit no longer share a transaction with those that have none.
+**Cost.** A transaction with a tight limit, and its change, wait until fees fall, the operator bumps it or a splice needs the change. The log says so in each block. Openings with a limit no longer share a transaction with those that have none.

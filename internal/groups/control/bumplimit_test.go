@@ -36,3 +36,36 @@ func TestAFeeLimitHoldsBeforeTheUpgradeIsFinalized(t *testing.T) {
 		require.True(t, fundingIsBumped(t, 0))
 	})
 }
+
+func TestAFeeLimitFromBeforeTheUpgradeOutlastsARestart(t *testing.T) {
+	rig.InOwnProcess(t, func() {
+		format.Activate(format.Oldest)
+		for _, c := range []struct {
+			limit  ln.Sat
+			rate   ln.FeeRate
+			bumped bool
+		}{{5_000, 0, false}, {500_000, 0, true}, {ln.MaxMoney, 0, true}, {500_000, 2 * ln.MinFeeRate, false}} {
+			w, hub, phones := rig.Star(t, 1, 1, rig.Options{})
+			call := hub.Call(&op.Open{Key: w.Key(), Channels: []op.NewChannel{{Peer: phones[0].ID, Capacity: 1_000_000}}, FeeLimit: c.limit, FeeRate: c.rate})
+			w.Advance(time.Minute)
+			rig.Answer[op.Opened](w, call)
+			hub.Crash()
+			w.Advance(time.Minute)
+			w.Chain.SetFeeRate(20 * w.Chain.FeeRate())
+			w.Mine(6)
+			require.Equal(t, c.bumped, len(w.Chain.Mempool()) == 0, c)
+		}
+	})
+}
+
+func TestOneCallersFeeLimitHoldsUpNoOthersBump(t *testing.T) {
+	w, hub, phones := rig.Star(t, 1, 2, rig.Options{})
+	ample := hub.Call(&op.Open{Key: w.Key(), Channels: []op.NewChannel{{Peer: phones[0].ID, Capacity: 1_000_000}}, FeeLimit: 500_000})
+	tight := hub.Call(&op.Open{Key: w.Key(), Channels: []op.NewChannel{{Peer: phones[1].ID, Capacity: 1_000_000}}, FeeLimit: 5_000})
+	w.Advance(time.Minute)
+	funding := rig.Answer[op.Opened](w, ample).TxID
+	rig.Answer[op.Opened](w, tight)
+	w.Chain.SetFeeRate(20 * w.Chain.FeeRate())
+	w.Mine(6)
+	require.NotContains(t, w.Chain.Mempool(), funding)
+}

@@ -135,7 +135,7 @@ func (c *control) batch() (batch []*open) {
 	first := slices.MaxFunc(ready, func(a, b *open) int { return cmp.Compare(a.signed, b.signed) })
 	outputs := 0
 	for _, o := range ready {
-		if o.signed == first.signed && o.swapIn == first.swapIn && o.boundsBumps() == first.boundsBumps() && o.Request.FeeRate == first.Request.FeeRate && (o == first || outputs+len(o.outputs) <= maxOutputs) {
+		if o.signed == first.signed && o.swapIn == first.swapIn && o.limitEach() == first.limitEach() && o.Request.FeeRate == first.Request.FeeRate && (o == first || outputs+len(o.outputs) <= maxOutputs) {
 			batch, outputs = append(batch, o), outputs+len(o.outputs)
 		}
 	}
@@ -212,20 +212,21 @@ func (o *open) feeLimit() ln.Sat {
 	return cmp.Or(o.Request.FeeLimit, op.DefaultChainFeeLimit(o.capacity()))
 }
 
-// boundsBumps reports whether a caller has named its fee limit. It then shares no transaction with those whose bumps have none.
-func (o *open) boundsBumps() bool { return o.Asker == nil && !o.swapIn && o.Request.FeeLimit != 0 }
+// limitEach is what a caller's named fee limit allows each of its channels, and otherwise zero. Only requests that agree on it
+// share a transaction, so that no caller's limit holds up another's bump.
+func (o *open) limitEach() ln.Sat {
+	if o.Asker != nil || o.swapIn || o.Request.FeeLimit == 0 {
+		return 0
+	}
+	return max(1, min(ln.MaxMoney/maxOutputs, o.Request.FeeLimit/ln.Sat(len(o.Request.Channels))))
+}
 
 // bumping keeps every request's share, which goes by its channels, within its limit.
 func (f *funding) bumping() wallet.Bumping {
 	how := wallet.Bumping{Patient: f.opens[0].Request.FeeRate != 0}
-	if !f.opens[0].boundsBumps() {
-		return how
-	}
-	each, channels := ln.MaxMoney/maxOutputs, 0
 	for _, o := range f.opens {
-		each, channels = min(each, o.feeLimit()/ln.Sat(len(o.aliases))), channels+len(o.aliases)
+		how.FeeLimit += o.limitEach() * ln.Sat(len(o.aliases))
 	}
-	how.FeeLimit = max(f.fee, each*ln.Sat(channels))
 	return how
 }
 

@@ -116,11 +116,13 @@ func errBeingBuilt() *op.Error {
 
 // chase brings overdue transactions up to the market, with one bump for a family in each block.
 func (w *Wallet) chase() (bumped bool) {
+	defer clear(w.waiting)
 	w.lookAhead()
 	if !slices.ContainsFunc(w.published, w.overdue) {
 		return false
 	}
 	b := w.billAt(max(w.source.FeeRate(), ln.MinFeeRate), nil)
+	awaited := w.awaited(b)
 	for _, f := range w.families() {
 		late := slices.DeleteFunc(slices.Clone(f.members), func(p *published) bool { return !w.overdue(p) || b.payer[p] != nil })
 		if len(late) == 0 {
@@ -128,10 +130,10 @@ func (w *Wallet) chase() (bumped bool) {
 		}
 		// What cannot be had for all may be had for one.
 		served := late
-		next, err := w.raiseUnasked(f, b, served)
+		next, err := w.raiseUnasked(f, b, served, awaited)
 		for i := 0; err != nil && i < len(late); i++ {
 			served = late[i : i+1]
-			next, err = w.raiseUnasked(f, b, served)
+			next, err = w.raiseUnasked(f, b, served, awaited)
 		}
 		if err != nil {
 			w.Log.Warn("a transaction of the wallet is overdue, and was not bumped", "txid", late[len(late)-1].id, "error", err)
@@ -145,13 +147,14 @@ func (w *Wallet) chase() (bumped bool) {
 	return bumped
 }
 
-func (w *Wallet) raiseUnasked(f *family, b *bill, late []*published) (*raise, *op.Error) {
+func (w *Wallet) raiseUnasked(f *family, b *bill, late, awaited []*published) (*raise, *op.Error) {
 	next, err := w.raise(f, b, late)
 	switch {
 	case err != nil:
 		return nil, err
 	case next.added > w.budget(f):
 		return nil, op.Errorf(op.Rejected, "the bump needs %d sat, which is too much to spend unasked", next.added)
+	case slices.ContainsFunc(late, func(p *published) bool { return slices.Contains(awaited, p) }):
 	case !w.charges(b, late, next.added).withinLimits():
 		return nil, op.Errorf(op.Rejected, "the bump needs %d sat, which is more than the fee limit leaves", next.added)
 	}

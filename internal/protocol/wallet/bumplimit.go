@@ -21,14 +21,70 @@ type Bumping struct {
 // bumped returns how a transaction that pays that fee is kept.
 func (w *Wallet) bumped(how Bumping, fee ln.Sat) own {
 	o := own{BumpAt: w.bumpAt(how.Patient)}
-	switch {
-	case how.FeeLimit == 0:
-	case format.Has(format.BumpLimits):
+	if how.FeeLimit != 0 {
 		o.Headroom = new(max(0, how.FeeLimit-fee))
-	default: // A limit that cannot be stored is kept by making no such bump.
-		o.BumpAt = math.MaxInt32
 	}
 	return o
+}
+
+// Format 9 has no field for Headroom, so it is stored in BumpAt, as a height that no chain reaches. A leader of that format then
+// makes no bump, which keeps the limit too. The distance below MaxInt32 is twice the headroom, and one more for a patient transaction.
+const mostFolded = 1<<29 - 1
+
+// folded returns p as the cluster's format stores it.
+func (p *published) folded() *published {
+	if p.Own == nil || p.Own.Headroom == nil || format.Has(format.BumpLimits) {
+		return p
+	}
+	stored, o := *p, *p.Own
+	o.BumpAt, o.Headroom = math.MaxInt32-2*int32(min(*o.Headroom, mostFolded)), nil
+	if p.Own.BumpAt >= p.Since+patientBumpAfter {
+		o.BumpAt--
+	}
+	stored.Own = &o
+	return &stored
+}
+
+func (p *published) unfold() {
+	if p.Own == nil || p.Own.BumpAt < math.MaxInt32-2*mostFolded-1 {
+		return
+	}
+	below := math.MaxInt32 - p.Own.BumpAt
+	p.Own.BumpAt, p.Own.Headroom = p.Since+bumpAfter, new(ln.Sat(below/2))
+	if below%2 == 1 {
+		p.Own.BumpAt = p.Since + patientBumpAfter
+	}
+}
+
+// awaited returns the overdue transactions whose outputs a refused reservation needs. What waits for
+// such an output bears the bump, as a transaction that spends it does, so no fee limit holds that up.
+func (w *Wallet) awaited(b *bill) (needed []*published) {
+	if len(w.waiting) == 0 {
+		return nil
+	}
+	var coming, late []*coin // without a bump, and only with one
+	prospects, _ := w.prospects("")
+	for _, c := range prospects {
+		switch p := w.find(c.OutPoint.Hash); {
+		case c.Owner != "": // Its holder may be waiting too.
+		case !slices.Contains(b.unpaid, p):
+			coming = append(coming, c)
+		case w.overdue(p):
+			late = append(late, c)
+		}
+	}
+	for _, n := range w.waiting {
+		if _, err := w.pickFrom(slices.Clone(coming), n); err == nil {
+			continue
+		}
+		chosen, _ := w.pickFrom(slices.Concat(coming, late), n) // none, if no bump would give it enough
+		for _, c := range chosen {
+			if slices.Contains(late, c) {
+				needed = union(needed, []*published{w.find(c.OutPoint.Hash)})
+			}
+		}
+	}
+	return needed
 }
 
 func (w *Wallet) isBump(p *published) bool { return p.Own.Sweep && !w.sweepsOut(p) }

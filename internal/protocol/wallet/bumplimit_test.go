@@ -91,3 +91,66 @@ func TestALimitThatIsUsedUpOutlastsARestart(t *testing.T) {
 	r.mine(10)
 	require.Equal(t, fee, r.feesAfter(1))
 }
+
+func TestOnlyAReservationThatNeedsTheChangeHasItBumpedPastTheLimit(t *testing.T) {
+	for name, c := range map[string]struct {
+		asks   []ln.Sat
+		bumped bool
+	}{
+		"needs the change":     {[]ln.Sat{2_000_000}, true},
+		"makes do with less":   {[]ln.Sat{2_000_000, 100_000}, false},
+		"needs more than that": {[]ln.Sat{2 * savings}, false},
+	} {
+		r := funded(t, savings, 1_000_000)
+		sent := r.withdrawWithin("k", sweepLimit)
+		r.chain.SetFeeRate(80 * market)
+		r.mine(10)
+		served := false
+		for range 8 {
+			r.do(func() {
+				for _, amount := range c.asks {
+					_, err := r.w.Reserve("splice", Need{Amount: amount, FeeRate: market})
+					served = served || err == nil
+				}
+			})
+			r.mine(1)
+			if served {
+				break
+			}
+		}
+		require.Equal(t, c.bumped, r.mined(sent.TxID), name)
+		require.Equal(t, c.bumped || len(c.asks) > 1, served, name)
+		if !c.bumped {
+			require.Len(t, r.chain.Mempool(), 1, name)
+		}
+	}
+}
+
+func TestAReservationThatAYoungCoinWillMeetPassesNoLimit(t *testing.T) {
+	r := funded(t, savings)
+	sent := r.withdrawWithin("k", sweepLimit)
+	r.chain.SetFeeRate(80 * market)
+	r.mine(10)
+	r.pay(3_000_000)
+	r.mine(1)
+	r.do(func() {
+		_, err := r.w.Reserve("splice", Need{Amount: 2_000_000, FeeRate: market})
+		require.NotNil(t, err)
+	})
+	r.mine(5)
+	require.False(t, r.mined(sent.TxID))
+}
+
+func TestAReservationDoesNotWaitForTheCoinThatItHolds(t *testing.T) {
+	r := funded(t, savings, 1_000_000)
+	sent := r.withdrawWithin("k", sweepLimit)
+	r.chain.SetFeeRate(80 * market)
+	r.mine(10)
+	require.Equal(t, []ln.Sat{1_000_000}, r.reserve("splice", Need{Amount: 500_000}))
+	r.do(func() {
+		_, err := r.w.Reserve("splice", Need{Amount: 500_000})
+		require.NotNil(t, err)
+	})
+	r.mine(2)
+	require.True(t, r.mined(sent.TxID))
+}

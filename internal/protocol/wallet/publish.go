@@ -50,6 +50,7 @@ func storedPublished(value []byte) *published {
 		panic(fmt.Errorf("stored transaction is unreadable: %w", err))
 	}
 	p.tx, p.id = tx, tx.TxHash()
+	p.unfold()
 	return p
 }
 
@@ -103,7 +104,7 @@ func (w *Wallet) adoptChildren() (changed bool) {
 }
 
 func (w *Wallet) savePublished(p *published) {
-	w.env.Put(txKey(keyspace.PublishedTxs, p.id), codec.Marshal(p))
+	w.env.Put(txKey(keyspace.PublishedTxs, p.id), codec.Marshal(p.folded()))
 }
 
 // Publish stores a signed transaction and broadcasts it through the gate, and again after each

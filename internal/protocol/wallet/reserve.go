@@ -62,8 +62,10 @@ func (w *Wallet) Reserve(owner string, n Need) ([]Coin, *op.Error) {
 	}
 	chosen, err := w.pick(n)
 	if err != nil {
+		w.waiting[owner] = n
 		return nil, err
 	}
+	delete(w.waiting, owner)
 	for _, c := range chosen {
 		w.hold(owner, c)
 	}

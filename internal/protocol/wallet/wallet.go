@@ -150,6 +150,8 @@ type Wallet struct {
 	coins map[wire.OutPoint]*coin
 	// held has the owners of change that no block has yet. It is not stored, since a new leader drops what was being built.
 	held map[wire.OutPoint]string
+	// waiting has the reservations that were refused since the last block. It is not stored, since their owners ask after each.
+	waiting map[string]Need
 	// building holds the transactions from Build that are neither sent nor released.
 	building []*published
 	relay
@@ -173,7 +175,8 @@ type Wallet struct {
 func Load(env group.Env, ring *keys.Ring, source chain.Source) *Wallet {
 	w := &Wallet{
 		Log: slog.New(slog.DiscardHandler), Decided: func(chainhash.Hash, bool) {}, History: new(recovery.History), env: env, ring: ring, source: source,
-		coins: map[wire.OutPoint]*coin{}, held: map[wire.OutPoint]string{}, scripts: map[string]*address{}, spends: map[chainhash.Hash]int{},
+		waiting: map[string]Need{},
+		coins:   map[wire.OutPoint]*coin{}, held: map[wire.OutPoint]string{}, scripts: map[string]*address{}, spends: map[chainhash.Hash]int{},
 		relay: relay{map[chainhash.Hash]bool{}, map[chainhash.Hash][]*group.Call{}},
 	}
 	if data := env.Get([]byte(keyspace.Wallet)); data != nil {

@@ -871,7 +871,7 @@ type WithdrawRequest struct {
 	All bool `protobuf:"varint,5,opt,name=all,proto3" json:"all,omitempty"`
 	// Optional: "first", or the attempt_token of this request's last failure.
 	AttemptToken string `protobuf:"bytes,6,opt,name=attempt_token,json=attemptToken,proto3" json:"attempt_token,omitempty"`
-	// Refuses a higher fee, but does not bound later bumps. Zero is the same default as for a splice of the amount.
+	// Refuses a higher fee, and bounds automatic bumps. Zero is the default of a splice of the amount, and bounds no bump.
 	FeeLimitSat int64 `protobuf:"varint,15,opt,name=fee_limit_sat,json=feeLimitSat,proto3" json:"fee_limit_sat,omitempty"`
 	// For the admin token: the name of the token whose call this repeats.
 	KeyOwner string `protobuf:"bytes,20,opt,name=key_owner,json=keyOwner,proto3" json:"key_owner,omitempty"`
@@ -1278,7 +1278,7 @@ type OpenChannelsRequest struct {
 	FeeRateSatPerVbyte float64                `protobuf:"fixed64,3,opt,name=fee_rate_sat_per_vbyte,json=feeRateSatPerVbyte,proto3" json:"fee_rate_sat_per_vbyte,omitempty"`
 	// Optional: "first", or the attempt_token of this request's last failure.
 	AttemptToken string `protobuf:"bytes,4,opt,name=attempt_token,json=attemptToken,proto3" json:"attempt_token,omitempty"`
-	// Refuses a higher fee, but does not bound later bumps. Zero is the same default as for a splice of the amount.
+	// Refuses a higher fee, and bounds automatic bumps. Zero is the default of a splice of the amount, and bounds no bump.
 	FeeLimitSat int64 `protobuf:"varint,15,opt,name=fee_limit_sat,json=feeLimitSat,proto3" json:"fee_limit_sat,omitempty"`
 	// In place of the capacity_sat of a single channel: the wallet's spendable coins, less the fee, the anchor reserve and 20,000 sat for fee bumps.
 	All bool `protobuf:"varint,6,opt,name=all,proto3" json:"all,omitempty"`
