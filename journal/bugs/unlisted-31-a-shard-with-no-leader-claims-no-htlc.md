@@ -1,4 +1,4 @@
-# A shard with no leader claimed no HTLC
+# unlisted-31: a shard with no leader claimed no HTLC
 
 This is the part of unlisted-31, known-21 and unlisted-28 that lost money. **Found by** the model that reviewed the known bugs of 0.6.0, by reading.
 

@@ -63,8 +63,6 @@ const (
 	LostSignatures Feature = 10
 )
 
-// Links and leads.
-
 // On chain.
 const (
 	// BoundedStrays lets a search leave out other people's commitments, and stores from which blocks it has.
