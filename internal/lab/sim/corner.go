@@ -53,6 +53,8 @@ type corner struct {
 	refunds bool
 	// leaderless has peers cheat after the storm, while the hub's groups have no leader.
 	leaderless bool
+	// unclaimed ends with closeOnLeaderlessHub.
+	unclaimed bool
 	// towers gives the phones a watchtower, and has the hub rob them in place of the wind-up.
 	towers bool
 	// thieves, if there are any, stage a theft in place of the storm.
@@ -105,6 +107,7 @@ var namedCorners = []corner{
 	{name: "towers", towers: true, often: []string{"splices", "bumps", "crash"}},
 	{name: "delayed-refunds", long: true, refunds: true, often: []string{"splices", "bumps", "miners", "cheat"}},
 	{name: "leaderless", leaderless: true, often: []string{"payments"}},
+	{name: "unclaimed", unclaimed: true, often: []string{"payments"}},
 	{name: "splits", splits: true, often: []string{"payments"}},
 	{name: "repeats", long: true, late: true, repeats: true, often: []string{"payments", "opens", "force-close", "hub-rollback"}},
 	{name: "lossy-overrides", long: true, lossy: true, often: []string{"hub-rollback", "hub-rollback", "hub-rollback", "hub-rollback"}},

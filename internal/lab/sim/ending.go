@@ -51,7 +51,7 @@ func (w *world) end() {
 	w.awaitAnnouncements()
 	if w.corner.leaderless {
 		w.cheatLeaderlessHub()
-	} else if w.corner.name == unclaimedCorner.name {
+	} else if w.corner.unclaimed {
 		w.closeOnLeaderlessHub()
 	}
 	w.useAgain()

@@ -10,11 +10,6 @@ import (
 	"harborlane.example/spliced/internal/bolt/bolt3"
 )
 
-// unclaimedCorner ends with closeOnLeaderlessHub.
-var unclaimedCorner = corner{name: "unclaimed", often: []string{"payments"}}
-
-func init() { namedCorners = append(namedCorners, unclaimedCorner) }
-
 // closeOnLeaderlessHub has the payee of a held forward take it on chain, and its payer close, while the hub has one machine.
 func (w *world) closeOnLeaderlessHub() {
 	const amount ln.Msat = 20_000_000
