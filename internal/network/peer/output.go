@@ -129,7 +129,7 @@ func (s *session) queue(messages ...lnwire.Message) bool {
 	if s.reason != nil || len(messages) == 0 {
 		return false
 	}
-	if !s.out.writing {
+	if !s.out.writing && !s.tapped() { // A tap may write by itself.
 		s.secured.PrefetchWrite() // It loads while the messages are encoded.
 	}
 	if s.out.next == nil {
