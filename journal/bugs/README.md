@@ -3,6 +3,16 @@
 One file for each bug: who found it, how it showed, its cause, the fix and its test. Those that are still open are the
 [known issues](../../docs/known-issues.md).
 
+## The bugs of 0.6.0
+
+| Rank | Fixed | Narrowed, and still open | Not reached |
+| --- | --- | --- | --- |
+| 1, with a script | All 46 | roll-1, oath-1 and grit-2 have a rest in what 0.6.0 left behind | |
+| 1, from earlier releases | roll-3 to roll-7, roll-9, roll-11, queue-1 | stale-3, draper-6, known-4, the claims of a shard with no leader, rollback-1, unlisted-11, logs-1, open-restore, reserve-2, joiner-2 | dates-1, seeds-138280356, batch-1, joiner-3 |
+| 2 to 4 | ballot-2, ballot-4, ballot-5, bolts-3, bolts-7, brink-2, grit-8, grit-9, oath-8, oath-10, seam-3, seam-5, seam-7, seam-8, sealed-3, sealed-4, sealed-5, sealed-12, sealed-13, sentry-5, sentry-6, sentry-11, upkeep-2 | brink-1, grit-10, pledge-6, roll-16 | All others |
+
+The models that tested 0.6.0 again named their finds marrow, tapes and warder. Those that tested the fixes named theirs assay, sounder, plumb and reel.
+
 ## The bugs of 0.4.0
 
 Each ranked bug of 0.4.0 is fixed unless this table names it. Rank 1 is the worst.
@@ -24,12 +34,19 @@ Some earlier bugs have some of those names too. Those that are open are in [the 
 
 | Bug | What happened |
 | --- | --- |
+| [stale-1 to stale-4](../recovery.md#what-is-left) | what a node still loses or repeats after a restore that it knows of |
 | [access-1](access-1-a-frozen-call-pays-after-its-refusal.md) | a call that lay in a frozen machine pays after its key was refused |
 | [access-2, suspects-23](access-2-a-pruning-breaks-the-event-stream.md) | event streams after a pruning or a restore |
 | [access-3](access-3-old-charges-do-not-lapse.md) | a daily limit stays used up for days |
 | [access-4, suspects-32](access-4-one-token-takes-every-lnurl-turn.md) | one silent server stops all payments to Lightning addresses |
 | [access-5, access-6, access-8, access-9, replicas-12](access-5-answers-that-deny-what-a-key-did.md) | answers that misstate what a key or a call has done |
 | [answers-1](answers-1-a-stream-stalls-unsaid.md) | an event stream goes silent at a machine that is cut off, and never ends |
+| [answers-10](answers-10-small-ones-of-the-command-line.md) | `spliced channels` hides alarms, and four smaller faults of the command line |
+| [answers-11](answers-11-a-lost-payment-raises-no-alarm.md) | most `loss` rows raise no alarm |
+| [answers-12](answers-12-a-close-row-changes-in-a-closed-period.md) | a `close` row changes after its period is over |
+| [answers-13](answers-13-zero-and-unwritten-answers.md) | a zero that means the default, and two wrong exit statuses |
+| [answers-14](answers-14-a-withdrawal-to-our-own-address.md) | a withdrawal to one of the node's own addresses is in the export only as a fee |
+| [answers-15](answers-15-a-lesser-token-has-the-node-dial-without-bound.md) | the `channels` token can have a node store and dial peers without bound |
 | [answers-2](answers-2-a-lesser-token-uses-up-keys.md) | the `channels` token can use up the admin's idempotency keys |
 | [answers-3](answers-3-busy-after-money-has-moved.md) | calls without a key, and calls that name a channel by its id, can say `busy` after money has moved |
 | [answers-4](answers-4-pruning-by-the-wrong-time.md) | pruning deletes an invoice that expired yesterday, and keeps old deposit events |
@@ -38,13 +55,9 @@ Some earlier bugs have some of those names too. Those that are open are in [the 
 | [answers-7](answers-7-a-stolen-balance-is-booked-as-a-fee.md) | a balance that a close gives the peer is booked as a fee, with no alarm |
 | [answers-8](answers-8-a-long-export-gives-up.md) | `spliced export` gives up on a long history, and a repeat does no better |
 | [answers-9](answers-9-a-refused-withdrawal-looks-sent.md) | a withdrawal or an opening that the chain server refuses looks as if it had been sent |
-| [answers-10](answers-10-small-ones-of-the-command-line.md) | `spliced channels` hides alarms, and four smaller faults of the command line |
-| [answers-11](answers-11-a-lost-payment-raises-no-alarm.md) | most `loss` rows raise no alarm |
-| [answers-12](answers-12-a-close-row-changes-in-a-closed-period.md) | a `close` row changes after its period is over |
-| [answers-13](answers-13-zero-and-unwritten-answers.md) | a zero that means the default, and two wrong exit statuses |
-| [answers-14](answers-14-a-withdrawal-to-our-own-address.md) | a withdrawal to one of the node's own addresses is in the export only as a fee |
-| [answers-15](answers-15-a-lesser-token-has-the-node-dial-without-bound.md) | the `channels` token can have a node store and dial peers without bound |
 | [apps-1](apps-1-unneeded-while-the-hub-calls.md) | `WaitUnneeded` returns while the hub's roll call is unread |
+| [apps-10](apps-10-bump-takes-a-splices-money.md) | an unasked bump spends what a queued splice-in keeps |
+| [apps-11](apps-11-offline-start-guesses-the-fee.md) | an offline `Start` forgets the market, and prices at 10 sat/vB as if it knew |
 | [apps-2](apps-2-slow-greeting.md) | a woken wallet refuses its payment if its server takes over 1 s to greet |
 | [apps-3](apps-3-withdrawal-of-spent-coins.md) | a blind node answers `Withdraw` with coins that are long gone, and its key repeats that |
 | [apps-4](apps-4-a-channel-accepted-while-blind.md) | a channel that is accepted while the chain server is down is dropped in the catch-up |
@@ -53,32 +66,45 @@ Some earlier bugs have some of those names too. Those that are open are in [the 
 | [apps-7](apps-7-future-restore-height.md) | a future `restore_height` cannot be corrected |
 | [apps-8](apps-8-three-small-ones.md) | empty flags pass for absent, `WaitOpen` returns while blind, and a hung server holds the start |
 | [apps-9](apps-9-short-runs-reread.md) | a wallet with short runs reads the same blocks for ever |
-| [apps-10](apps-10-bump-takes-a-splices-money.md) | an unasked bump spends what a queued splice-in keeps |
-| [apps-11](apps-11-offline-start-guesses-the-fee.md) | an offline `Start` forgets the market, and prices at 10 sat/vB as if it knew |
 | [archive-1 and archive-2](archive-1-retries-of-all.md) | a restored hub repeated an opening or a withdrawal of `all` |
 | [archive-3, archive-4](archive-3-a-push-had-one-receipt-and-no-tag.md) | the receipt of a spliced-in payment did not name its payers |
+| [arrival-1](arrival-1-a-woken-wallet-is-never-repaid.md) | a wallet that only wakes never gets what the hub owes it |
+| [assay-1](assay-1-an-upgrade-reopens-a-finished-recovery.md) | a node that had recovered under 0.6.0 refused new keys once upgraded |
+| [assay-2](assay-2-an-absent-hub-makes-another-close.md) | while one hub was away, a resumed wallet never gave back another's held payment |
+| [assay-3](assay-3-an-early-retry-is-paid-twice.md) | a keysend that a resumed phone retried before its hub had answered was paid twice |
+| [assay-4](assay-4-a-moved-wallet-is-taken-for-stale.md) | a sealed wallet that was only moved was treated as a stale backup |
+| [assay-5](assay-5-an-absent-hub-stops-an-address.md) | while a second hub was away, a resumed wallet's Lightning address gave no invoice |
 | [auction-1](auction-1-one-server-is-off.md) | with one server off, a light phone bid under the market |
 | [auction-3, auction-4, auction-5, auction-6 and auction-7](auction-3-five-that-stay-open.md) | five that stay open |
 | [auction-7 and gleaner-3](auction-7-a-move-counts-the-reserve-twice.md) | the reserve counted the same money once for each shard |
 | [backups-1, replicas-1, replicas-4](backups-1-a-start-on-empty-mounts.md) | a directory that served nobody made the real one stale |
+| [backups-10, suspects-10, suspects-20, stale-4, shards-4, fringe-1](backups-10-one-stale-disk-in-a-move.md) | the restart rule guessed wrong about mixed disks |
 | [backups-2, backups-3, backups-8](backups-2-receipts-were-dropped-at-two-limits.md) | a restored hub dropped the preimage that it needed |
 | [backups-4, suspects-4, roots-8 and roots-9](backups-4-a-restored-wallet-replaces-its-own-transactions.md) | a restored wallet double-spent what it had sent |
 | [backups-5, fringe-2, fringe-4, replicas-9](backups-5-a-move-to-a-used-host.md) | a mark of an unknown lineage was taken for proof |
 | [backups-6, replicas-5](backups-6-a-look-takes-the-mark.md) | a look at a copy made the original stale |
 | [backups-7](backups-7-a-restored-node-denies-what-it-has-paid.md) | a restored node finally refused what it had paid |
 | [backups-9](backups-9-a-second-restore-misses-deposits.md) | a wallet that had been restored from its seed missed deposits after a second restore |
-| [backups-10, suspects-10, suspects-20, stale-4, shards-4, fringe-1](backups-10-one-stale-disk-in-a-move.md) | the restart rule guessed wrong about mixed disks |
+| [ballot-1](ballot-1-a-bad-block-leaves-rows-out-of-a-copy.md) | a bad block left rows out of a new replica's copy |
+| [ballot-2](ballot-2-a-repair-that-has-waited-never-ends.md) | a repair that had waited about two hours never ended |
+| [ballot-4](ballot-4-a-bad-sector-stops-a-machine-at-every-start.md) | a bad sector stopped a machine at every start |
+| [ballot-5](ballot-5-a-damaged-replica-keeps-a-returning-one-out.md) | a damaged replica kept a returning one out, and the hub stayed stopped |
 | [batch-1](batch-1-one-claim-voids-all-timeouts.md) | a payee holds up all timeouts by claiming one HTLC in each block |
 | [batch-2](batch-2-a-short-coin-claims-nothing.md) | a coin that is a little short for a batch of claims pays for none |
 | [beacon-1](beacon-1-a-liar-that-speaks-first.md) | a lying server that speaks first set a light phone's bids |
 | [beacon-7](beacon-7-an-estimate-dated-by-another-servers-tip.md) | an estimate was dated by another server's tip |
 | [bidder-1](bidder-1-a-high-liar-empties-the-coin.md) | a high liar had a commitment's child burn the coin that its claim needed |
 | [birth-1](birth-1-a-new-hub-says-it-has-lost-settlements.md) | a new hub said that it had lost settlements |
+| [bolts-1](bolts-1-a-restored-payer-pays-an-offer-twice.md) | a restored payer paid an offer twice |
+| [bolts-3](bolts-3-a-probe-funds-a-channel.md) | a probe still makes the hub fund a channel |
+| [bolts-7](bolts-7-tokens-share-the-keys-of-offers.md) | tokens shared the keys of offers |
 | [books-1](books-1-a-doubted-first-payment-is-not-booked.md) | a first payment that went by a lost channel is not booked |
 | [bridges-1](bridges-1-a-cut-under-core-lightnings-floor.md) | in a full mempool, a channel that the hub opens to Core Lightning is dead at once |
 | [bridges-2](bridges-2-a-cut-rides-on-a-payment.md) | a small cut of the fee stops a channel with Core Lightning, with a payment in flight |
 | [bridges-3](bridges-3-a-bump-cancels-the-peers-splice.md) | a bump of Core Lightning's splice cancels it, at the hub's cost |
 | [bridges-4](bridges-4-a-cheap-splice-keeps-the-channel-offline.md) | a splice under Core Lightning's mempool minimum takes the channel offline for 90 s |
+| [brink-1](brink-1-redials-keep-a-hub-down.md) | after a fault of 2 s, the peers' redials keep a hub down for good |
+| [brink-2](brink-2-a-stopped-group-stays-in-memory.md) | a stopped group stays in memory until the next block |
 | [brute-1 to brute-5, warden-2](brute-1-payments-that-can-be-routed-fail.md) | payments that can be routed within their fee limit fail for good |
 | [bursar-1 to bursar-3](bursar-1-a-doubtful-offer-was-booked-as-a-part.md) | a restored hub booked its guesses |
 | [bursar-4](bursar-4-an-unsigned-forward-wakes-nobody.md) | a forward that is unsigned when its payee leaves wakes nobody |
@@ -93,11 +119,11 @@ Some earlier bugs have some of those names too. Those that are open are in [the 
 | [census-6](census-6-warning-of-a-repeat.md) | a repeated `CreateInvoice` warns of an invoice that it does not return |
 | [chandler-1 to chandler-4](chandler-1-a-note-is-paid-and-its-payer-refunded.md) | a hub pays a debt note and also refunds the payer |
 | [checks-1, checks-2 and checks-8](checks-1-the-simulator-excused-restored-nodes.md) | the simulator excused restored nodes |
-| [checks-3, checks-4 and checks-7](checks-3-checks-that-had-been-loosened.md) | checks that had been loosened or deleted |
-| [checks-5, checks-6, checks-9 and checks-10](checks-6-repeats-and-overrides.md) | the simulator played no second payer, and few overrides |
 | [checks-14](checks-14-removed-rules-that-the-simulator-missed.md) | the simulator missed some rules being removed |
 | [checks-24](checks-24-an-expected-failure-that-no-list-shows.md) | an expected failure that no list shows |
 | [checks-27 and checks-30](checks-27-tests-that-fail-now-and-then.md) | tests that fail now and then |
+| [checks-3, checks-4 and checks-7](checks-3-checks-that-had-been-loosened.md) | checks that had been loosened or deleted |
+| [checks-5, checks-6, checks-9 and checks-10](checks-6-repeats-and-overrides.md) | the simulator played no second payer, and few overrides |
 | [ci-1](ci-1-allocations-under-the-race-detector.md) | a count of allocations failed under the race detector |
 | [ci-2](ci-2-a-far-node-never-learns-of-a-channel.md) | a far node never learns of a public channel |
 | [ci-3](ci-3-a-spare-group-is-taken-for-blind.md) | the simulator takes a spare group's leader for blind |
@@ -107,6 +133,11 @@ Some earlier bugs have some of those names too. Those that are open are in [the 
 | [claims-3](claims-3-two-spikes-burn-half-a-balance.md) | a phone that was off for a week burnt half of its balance in a short spike |
 | [claims-5](claims-5-the-app-stops-too-soon.md) | a wait let the app stop before its claim or penalty was sent |
 | [claims-6, suspects-12, claims-4, claims-9, unlisted-1](claims-6-payer-and-payee-disagreed.md) | payer and payee disagreed |
+| [clients-10](clients-10-invoice-key-ignores-buy-channel.md) | an invoice's key is not bound to `buy_channel` |
+| [clients-11](clients-11-formula-after-a-separator.md) | text from the invoice token runs as a formula |
+| [clients-12](clients-12-exit-1-after-paying.md) | `pay` and `withdraw` exit 1 after paying |
+| [clients-14](clients-14-wait-fails-in-a-catch-up.md) | `WaitPaid` fails on a paid invoice |
+| [clients-16](clients-16-msat.md) | `5Msat` is read as 5 msat |
 | [clients-2](clients-2-waits-skip-a-closing-channel.md) | `Leave` and `WaitUnneeded` return at once on a closing channel |
 | [clients-3](clients-3-started-twice.md) | a second `phone.Start` by another path is let in |
 | [clients-4](clients-4-unneeded-before-the-hub-has-it.md) | `WaitUnneeded` returns though the hub never got the request |
@@ -115,13 +146,9 @@ Some earlier bugs have some of those names too. Those that are open are in [the 
 | [clients-7](clients-7-retry-key-never-sent.md) | `invoice create` prints a retry key that it never sent |
 | [clients-8](clients-8-from-start-on-a-full-log.md) | `from_start` fails with `not_found` on a busy node |
 | [clients-9](clients-9-deposit-at-the-wrong-address.md) | the export books a deposit to the wrong address |
-| [clients-10](clients-10-invoice-key-ignores-buy-channel.md) | an invoice's key is not bound to `buy_channel` |
-| [clients-11](clients-11-formula-after-a-separator.md) | text from the invoice token runs as a formula |
-| [clients-12](clients-12-exit-1-after-paying.md) | `pay` and `withdraw` exit 1 after paying |
-| [clients-14](clients-14-wait-fails-in-a-catch-up.md) | `WaitPaid` fails on a paid invoice |
-| [clients-16](clients-16-msat.md) | `5Msat` is read as 5 msat |
 | [closes-0](closes-0-payment-after-a-signed-close.md) | a peer spends its balance after we have signed a cooperative close, and then publishes the close |
 | [closes-1](closes-1-small-timeouts-hold-every-coin.md) | small timeouts go out under the market, and hold every coin for 1,008 blocks |
+| [closes-10](closes-10-closed-channel-reopens.md) | a `closed` channel becomes `force_closing` again |
 | [closes-2](closes-2-balance-given-up-in-a-spike.md) | a phone that returns after 1,108 blocks, in a fee spike, gives up its balance for good |
 | [closes-3](closes-3-later-claim-pays-a-mined-batch.md) | a later claim pays the whole fee of a batch that was mined long ago |
 | [closes-4](closes-4-forced-cooperative-close-counts-twice.md) | forcing a cooperative close that is stuck counts the money twice |
@@ -130,11 +157,13 @@ Some earlier bugs have some of those names too. Those that are open are in [the 
 | [closes-7](closes-7-a-lost-htlc-is-not-mentioned.md) | after a seed restore a lost HTLC is not mentioned |
 | [closes-8](closes-8-past-1020-signatures.md) | a phone with no coin loses paid invoices once its commitment needs over 1,020 signatures |
 | [closes-9](closes-9-a-closing-commitment-keeps-its-rate.md) | once a close is asked for, the commitment stops following the market |
-| [closes-10](closes-10-closed-channel-reopens.md) | a `closed` channel becomes `force_closing` again |
 | [cluster-1](cluster-1-a-phone-never-tells-of-a-rise.md) | after a rise in fees, a phone refuses payments until it reconnects |
 | [cluster-2](cluster-2-a-move-is-reported-done-too-soon.md) | a move is reported done before any other member knows |
 | [cluster-3](cluster-3-restored-founders-overrule-added-machines.md) | founders that are restored from backups overrule the machines added since |
 | [connectors-1](connectors-1-core-lightning-never-closes.md) | a restored hub never gets Core Lightning to close |
+| [connectors-10](connectors-10-an-output-under-core-lightnings-dust-limit.md) | a cooperative close is forced if Core Lightning owns 354 to 545 sat |
+| [connectors-11](connectors-11-a-rate-from-a-past-spike.md) | a rate from a past spike stops a channel with Core Lightning |
+| [connectors-12](connectors-12-limited-user.md) | with btcd's limited user the fallback is never used |
 | [connectors-2](connectors-2-crossing-payments-with-other-nodes.md) | crossing payments force-close a channel with lnd, and stop one with Core Lightning |
 | [connectors-3](connectors-3-lnds-restart-closes-the-channel.md) | a clean restart of lnd makes the hub force-close |
 | [connectors-4](connectors-4-lnd-reconnects-while-opening.md) | a channel with lnd never opens if the link is renewed meanwhile |
@@ -143,18 +172,15 @@ Some earlier bugs have some of those names too. Those that are open are in [the 
 | [connectors-7](connectors-7-a-close-over-an-unsettled-fee.md) | `close` never ends on an unused channel that Core Lightning opened |
 | [connectors-8](connectors-8-opening-to-core-lightning-in-a-dear-market.md) | above 20 sat/vB the hub cannot open to Core Lightning |
 | [connectors-9](connectors-9-closing-an-lnd-channel-that-is-opening.md) | `close` never ends on a channel with lnd that is still opening |
-| [connectors-10](connectors-10-an-output-under-core-lightnings-dust-limit.md) | a cooperative close is forced if Core Lightning owns 354 to 545 sat |
-| [connectors-11](connectors-11-a-rate-from-a-past-spike.md) | a rate from a past spike stops a channel with Core Lightning |
-| [connectors-12](connectors-12-limited-user.md) | with btcd's limited user the fallback is never used |
 | [cooper-1](cooper-1-a-waiting-close-holds-the-coins.md) | a close that waited held the coins that another's claim needed |
-| [core lead](core-crowd-withholds-signatures-in-turn.md) | members that withhold their input signatures in turn use up the others' candidates and the hub's coins |
 | [core-1](core-1-one-txid-with-two-balances.md) | a peer takes a whole standard splice-in |
 | [core-2](core-2-parked-commitment.md) | a peer parks a cheap commitment in the mempool, and an HTLC is both collected and taken back |
 | [core-3](core-3-slow-witnesses.md) | a stranger stops a shard with slow witnesses |
-| [core-4](core-4-peer-makes-the-close-too-dear.md) | the peer chooses what a close weighs and pays, so that half of an HTLC cannot buy it |
 | [core-4, the splice](core-4-a-peers-splice-holds-up-the-close.md) | a peer's large, cheap splice holds up our close, and it takes back an HTLC |
+| [core-4](core-4-peer-makes-the-close-too-dear.md) | the peer chooses what a close weighs and pays, so that half of an HTLC cannot buy it |
 | [core-6](core-6-stranger-takes-a-channel-id.md) | a stranger takes a customer's channel id |
 | [core-8](core-8-payer-names-the-claims-fee.md) | a payer names the fee of the hub's own claim |
+| [core lead](core-crowd-withholds-signatures-in-turn.md) | members that withhold their input signatures in turn use up the others' candidates and the hub's coins |
 | [courier-1 and courier-2](courier-1-a-failed-attempt-takes-the-payout.md) | a failed attempt in the backup was taken for the payment that succeeded |
 | [courier-3 to courier-6](courier-3-an-echo-collected-a-second-htlc.md) | holes in what a restored hub collects and books |
 | [crossing-1](crossing-1-a-repeat-crosses-the-preimage.md) | an overridden shard booked a collected forward twice |
@@ -171,10 +197,10 @@ Some earlier bugs have some of those names too. Those that are open are in [the 
 | [draper-6](draper-6-a-restored-payer-says-failed-of-a-paid-one.md) | a restored payer says `failed` of a payment that its lost state made |
 | [draper-7](draper-7-an-export-during-a-replay-loses-rows.md) | an export during a replay loses rows |
 | [draper-8](draper-8-a-restored-node-refuses-a-splice-in-that-locked.md) | a restored node refuses a splice-in that has locked |
+| [edges-12](edges-12-core-lightning-locks-at-one-block.md) | a reorg of one block that swaps a splice for its replacement has Core Lightning fail the channel |
 | [edges-2](edges-2-a-burst-stops-a-channel.md) | a burst from lnd, or from a phone of 5e3de31, stops its channel in a dear market |
 | [edges-8](edges-8-lnd-closes-to-an-older-address.md) | lnd's close to a P2SH address stops the channel |
 | [edges-9](edges-9-lnd-after-a-reorg-of-its-opening.md) | after a reorg of one block under the hub's opening, lnd cannot pay over the channel |
-| [edges-12](edges-12-core-lightning-locks-at-one-block.md) | a reorg of one block that swaps a splice for its replacement has Core Lightning fail the channel |
 | [embed-1](embed-1-a-replay-announces-deposits-again.md) | a replay announced old deposits again |
 | [embed-3](embed-3-a-dead-node-says-retry.md) | a node that had stopped itself told its app to retry for ever |
 | [embed-5](embed-5-a-replay-moved-a-close.md) | a replay moved a close out of a closed period |
@@ -195,6 +221,7 @@ Some earlier bugs have some of those names too. Those that are open are in [the 
 | [ferry-2](ferry-2-a-phones-coins-are-shared.md) | a phone spent the coin that one of its claims needed |
 | [ferry-3](ferry-3-small-claims-use-up-a-run.md) | small claims used up every run, and the large one was never sent |
 | [field-1](field-1-yesterdays-fee.md) | a woken phone claims at the rate of the day that it fell asleep |
+| [field-10](field-10-smaller-ones.md) | an invoice that can never be paid says "yet", dust stops a sweep and silences an alert, and a funding has no fee limit |
 | [field-2](field-2-slow-block-never-arrives.md) | a block that takes over 30 s to download is never read |
 | [field-3](field-3-a-dear-commitment-stays.md) | after a spike an idle channel keeps its dear commitment for good |
 | [field-4](field-4-timers-stop-after-a-sleep.md) | a new user's timers stop after the device has slept |
@@ -203,16 +230,7 @@ Some earlier bugs have some of those names too. Those that are open are in [the 
 | [field-7](field-7-first-payment-held-for-the-clock.md) | a first payment is held for the difference between two leaders' clocks |
 | [field-8](field-8-one-wrong-clock.md) | one machine's wrong clock kills a third of the invoices |
 | [field-9](field-9-fast-clock-blinds.md) | a phone with a fast clock is blind for good |
-| [field-10](field-10-smaller-ones.md) | an invoice that can never be paid says "yet", dust stops a sweep and silences an alert, and a funding has no fee limit |
 | [flakes-1](flakes-1-a-host-is-lost-before-the-hub-is-back.md) | a test takes a host away before the hub is back from a blackout |
-| [flakes-2](flakes-2-the-wait-for-a-step-starves-it.md) | the lab's wait for a step starves the step, and runs through a blackout |
-| [flakes-3](flakes-3-core-lightning-is-not-dialled-again.md) | tests with Core Lightning wait for a link that nobody dials again |
-| [flakes-4](flakes-4-an-election-discards-a-long-record.md) | an election discards a record that is still on its way |
-| [flakes-5](flakes-5-a-dead-candidate-shows-as-signed.md) | a candidate that is no longer pending still shows as signed |
-| [flakes-6](flakes-6-a-stalled-store-is-left-behind.md) | a test waits without end for a machine that needs a snapshot |
-| [flakes-7](flakes-7-a-message-goes-round-a-link-that-is-still-up.md) | a test takes a message that went round a link as proof that the link is down |
-| [flakes-8](flakes-8-another-test-takes-a-closed-port.md) | a phone dials a closed machine, and reaches another test's |
-| [flakes-9](flakes-9-the-simulations-starve-the-real-clock.md) | without the race detector, CI ran the real-clock tests beside the simulations |
 | [flakes-10](flakes-10-a-cheat-waits-as-long-as-its-test.md) | the tests of penalties on btcd fail now and then |
 | [flakes-11](flakes-11-a-child-keeps-the-lock.md) | a phone that has just stopped cannot start again, if its app is starting another program |
 | [flakes-12](flakes-12-an-old-failure-leaves-a-sound-server.md) | an old failure makes a node leave a sound chain server for a stalled one |
@@ -223,9 +241,18 @@ Some earlier bugs have some of those names too. Those that are open are in [the 
 | [flakes-17](flakes-17-damage-to-a-dead-row.md) | a test damaged a dead copy of its row |
 | [flakes-18](flakes-18-a-command-outruns-a-report.md) | an operator's command outran a machine's report |
 | [flakes-19](flakes-19-a-seed-shared-with-a-map.md) | a seeded test shared its generator with a walk over a map |
+| [flakes-2](flakes-2-the-wait-for-a-step-starves-it.md) | the lab's wait for a step starves the step, and runs through a blackout |
 | [flakes-20](flakes-20-a-signal-at-an-urgent-mark.md) | a signal stalled a read at an urgent mark, and a real timer decided where a test's segments ended |
 | [flakes-21](flakes-21-tests-that-assume-a-quick-host.md) | tests of the programs assumed a quick host |
 | [flakes-22](flakes-22-four-tests-that-a-moment-could-fail.md) | four tests that a moment's delay could fail |
+| [flakes-23](flakes-23-a-prefetch-races-with-a-tap.md) | a prefetch races with a tap that writes |
+| [flakes-3](flakes-3-core-lightning-is-not-dialled-again.md) | tests with Core Lightning wait for a link that nobody dials again |
+| [flakes-4](flakes-4-an-election-discards-a-long-record.md) | an election discards a record that is still on its way |
+| [flakes-5](flakes-5-a-dead-candidate-shows-as-signed.md) | a candidate that is no longer pending still shows as signed |
+| [flakes-6](flakes-6-a-stalled-store-is-left-behind.md) | a test waits without end for a machine that needs a snapshot |
+| [flakes-7](flakes-7-a-message-goes-round-a-link-that-is-still-up.md) | a test takes a message that went round a link as proof that the link is down |
+| [flakes-8](flakes-8-another-test-takes-a-closed-port.md) | a phone dials a closed machine, and reaches another test's |
+| [flakes-9](flakes-9-the-simulations-starve-the-real-clock.md) | without the race detector, CI ran the real-clock tests beside the simulations |
 | [foreign-1, foreign-2, foreign-5](foreign-1-a-restored-hub-and-other-implementations.md) | a restored hub did not get what it needed from lnd and Core Lightning |
 | [foreign-3](foreign-3-a-busy-close-with-lnd-hangs.md) | a cooperative close of a busy channel with lnd hung |
 | [foreign-6](foreign-6-spendable-ignored-two-limits.md) | `spendable_msat` promised what a channel with another implementation refused |
@@ -249,8 +276,6 @@ Some earlier bugs have some of those names too. Those that are open are in [the 
 | [gauze-2](gauze-2-a-spikes-rate-stays.md) | a channel that was opened to lnd in a spike keeps that rate, and carries one payment at a time |
 | [gauze-3](gauze-3-a-claim-collects-another-amount.md) | a payee's claim collects an HTLC of another amount |
 | [gauze-4](gauze-4-quick-blocks-make-a-dispute.md) | with quick blocks, a splice that Core Lightning refuses still keeps the channel offline |
-| [reload-1](reload-1-a-phone-quoted-the-old-price.md) | after a reload, a connected phone quotes the old trampoline price |
-| [report-1, report-3, provider-1, provider-3, provider-4, provider-6, network-6](sales-decided-too-early.md) | sales and waits rested on what was true earlier, or on a hub that had not been heard |
 | [glazier-1](glazier-1-two-payers-both-fail-over-room-that-came-since.md) | two payers of a first invoice both fail if the payee has got room since |
 | [glazier-2](glazier-2-a-push-repeated-after-a-restore-from-the-seed.md) | a hub restored from its seed repeats a push that is in an unread block |
 | [glazier-3](glazier-3-two-payers-parts-overfill-an-order.md) | two payers both fail if their parts add up to more than the invoice and the spare room |
@@ -264,7 +289,16 @@ Some earlier bugs have some of those names too. Those that are open are in [the 
 | [grafts-1, grafts-2](grafts-1-an-orderly-stop-leaves-payments-waiting.md) | a lone hub's orderly stop leaves first payments, and those that are arriving, to wait for their payees |
 | [grafts-3](grafts-3-one-payer-keeps-all-out.md) | one payer keeps all new users out of a hub with a small wallet |
 | [grafts-4](grafts-4-closed-unpaid-channels-still-count.md) | closed unpaid channels keep new users out for 100 more blocks |
-| [guile](guile-leads-a-floor-and-a-held-coin.md) | Two leads on what protects a phone with no coin |
+| [grit-1](grit-1-a-failed-read-leaves-a-hole-in-the-vault.md) | a failed read left a hole in the vault |
+| [grit-10](grit-10-a-bad-block-makes-a-wallet-panic.md) | a bad block made a wallet with a vault panic |
+| [grit-2](grit-2-a-flipped-bit-makes-a-tower-forget.md) | a flipped bit made the tower forget, in silence |
+| [grit-3](grit-3-a-flipped-bit-rolls-a-vault-back.md) | a flipped bit rolled an embedded vault back, and no rollback was declared |
+| [grit-4](grit-4-one-bad-block-hides-channels-from-the-watch.md) | one bad block hid all later channels from the watch of a shard with no leader |
+| [grit-5](grit-5-a-hub-that-cannot-start-punishes-nobody.md) | a hub that failed at every start punished nobody, unless its disk was full |
+| [grit-6](grit-6-a-power-cut-at-a-start-erases-a-tower.md) | a power cut at a start erased the tower, or stopped it for good |
+| [grit-7](grit-7-a-flipped-bit-empties-the-history-of-forwards.md) | one flipped bit emptied the history of forwards, and no gap was shown |
+| [grit-8](grit-8-a-flipped-bit-supersedes-the-only-phone.md) | a flipped bit told the only phone that another had taken over |
+| [grit-9](grit-9-vault-set-hangs.md) | `spliced vault set` hung when the store failed |
 | [guile-2](guile-2-a-bloated-revoked-commitment.md) | a payer parks a bloated revoked commitment, and takes back a forward |
 | [guile-3](guile-3-a-cheap-unrevoked-commitment.md) | a peer robs a phone with a cheap commitment that it has not revoked |
 | [guile-4](guile-4-each-side-gets-the-whole-limit.md) | the peer's outputs and ours each get the whole limit on fees |
@@ -273,8 +307,9 @@ Some earlier bugs have some of those names too. Those that are open are in [the 
 | [guile-7](guile-7-an-unanswered-cut.md) | a peer answers no cut of its allowance, and bloats the commitment after a rise |
 | [guile-8](guile-8-a-parked-cheat-on-a-cheap-splice.md) | a revoked commitment that is parked on a cheap splice takes back a forward |
 | [guile-9](guile-9-a-small-payment-hurries-the-balance.md) | a small payment has the hub spend half of its balance on a close |
-| [harbor-1](harbor-1-busy-in-a-fee-spike.md) | in the main job's fee spike some payments are `busy` for 24 s |
+| [guile](guile-leads-a-floor-and-a-held-coin.md) | Two leads on what protects a phone with no coin |
 | [harbor-1](harbor-1-a-list-of-pushes-stops-the-control-group.md) | a list of pushes stops the control group |
+| [harbor-1](harbor-1-busy-in-a-fee-spike.md) | in the main job's fee spike some payments are `busy` for 24 s |
 | [hazards-1](hazards-1-useless-replacement-after-a-failed-bump.md) | after a failed bump the hub replaces its settlement for nothing, and drops members |
 | [hazards-2](hazards-2-a-phone-with-a-coin-in-a-spike.md) | a phone with a coin cannot receive in a spike, and is told nothing true |
 | [heirs-1](heirs-1-a-dead-start-launders-an-old-disk.md) | a start that dies makes a rolled-back disk pass for intact |
@@ -283,7 +318,9 @@ Some earlier bugs have some of those names too. Those that are open are in [the 
 | [hints-1](hints-1-a-second-wait-after-a-closing-hint.md) | a payment waits twice after a hint to a closing channel |
 | [history-1](history-1-a-peer-that-will-not-splice.md) | a peer that will not splice grows its penalty history without limit |
 | [hooper-1](hooper-1-the-planner-was-too-eager.md) | the planner took coins, capped bids and held claims back too readily |
+| [hops-1](hops-1-a-stale-block-kills-a-live-settlement.md) | a stale block makes a hub disown a live settlement |
 | [hunches-3](hunches-3-a-restored-light-phone-repeats-addresses.md) | a restored light phone repeated addresses |
+| [report-5, provider-7](ignored-arguments.md) | calls ignored an argument, or blamed the wrong one |
 | [interop](interop-lnds-node-key.md) | A test with lnd fails now and then with `no_route` |
 | [joiner-1 to joiner-3](joiner-1-holes-in-the-proof-by-a-debt-note.md) | holes in the proof by a debt note |
 | [joints-1](joints-1-a-recall-stops-the-channel.md) | a phone that signed first recalls its coin, and its channel then carries nothing |
@@ -301,25 +338,18 @@ Some earlier bugs have some of those names too. Those that are open are in [the 
 | [keeper-2](keeper-2-a-search-for-payers-stops-a-shard.md) | a restored hub never finished its search for payers |
 | [keeper-4](keeper-4-a-restored-cluster-books-a-forward-twice.md) | a restored cluster booked a forward twice |
 | [known-1](known-1-keysend-preimage-after-a-restore.md) | after a restore, a reused keysend key sends an HTLC whose preimage the hub already knows |
-| [known-2](known-2-collected-and-taken-back.md) | a hub both collects an HTLC and takes it back, when neither a late claim nor its timeout is mined for 12 blocks |
-| [known-3](known-3-small-forward-booked-as-a-fee.md) | a forward that the hub pays for itself is booked as a close's fee |
-| [known-4](known-4-an-old-disk-publishes.md) | a phone on an old disk can publish a revoked commitment |
-| [known-5](known-5-no-coin-in-a-rising-market.md) | a phone with no coin loses payments in flight if the market more than doubles, or its peer is older |
-| [known-6](known-6-records-dropped-unsaid.md) | after an override, a machine that needs a whole snapshot drops its records unsaid |
-| [known-7](known-7-sweep-pays-any-spike.md) | a claim with no deadline pays any market rate, up to half of its amount |
-| [known-8](known-8-long-pauses-in-deep-overload.md) | in deep overload a pause has lasted 10 s, and bumps were lost |
-| [known-9](known-9-look-up-never-ends.md) | a settlement waits for a look-up that quick blocks keep from ending |
 | [known-10](known-10-leads-move-under-overload.md) | twenty minutes of overload moved leads 65 times for slowness |
 | [known-11](known-11-one-source-takes-all-links.md) | one source can take all the links, and eight all the handshakes |
 | [known-12](known-12-shorter-chain-with-more-work.md) | a reorg to a shorter chain with more work is ignored |
 | [known-13](known-13-coins-held-after-a-strangers-spend.md) | the wallet may hold coins for 2,016 blocks after a stranger's input was spent |
-| [known-14](known-14-closes-pin-a-shared-funding.md) | closes pin a shared funding |
 | [known-14, the splice](known-14-a-peer-pins-or-keeps-open-a-splice.md) | a peer can pin a splice, keep it open, or keep its own channel paused |
+| [known-14](known-14-closes-pin-a-shared-funding.md) | closes pin a shared funding |
 | [known-15](known-15-a-forward-with-no-onion.md) | a forward whose onion is missing after a failover is left to expire |
 | [known-16](known-16-checkpoints-fall-behind.md) | nothing slows writers when checkpoints fall behind |
 | [known-17](known-17-damaged-last-frame.md) | damage to the log's last flushed frame is taken for a torn write |
 | [known-18](known-18-signed-after-a-stall.md) | after a stall, a payment is signed to a suspended phone |
 | [known-19](known-19-sleepers-dropped-round-after-round.md) | a settlement drops sleeping members round after round |
+| [known-2](known-2-collected-and-taken-back.md) | a hub both collects an HTLC and takes it back, when neither a late claim nor its timeout is mined for 12 blocks |
 | [known-20](known-20-two-splice-ins-one-coin.md) | two splice-ins in one instant are both accepted against the same coins |
 | [known-21](known-21-one-down-and-a-restart.md) | one machine down and a second that restarts or dies stops the hub |
 | [known-22](known-22-stranger-ties-up-coins.md) | a stranger ties up the coins of a hub that sells channels, for free |
@@ -327,10 +357,19 @@ Some earlier bugs have some of those names too. Those that are open are in [the 
 | [known-24](known-24-many-closes-at-once.md) | a hub pays for only as many closes at once as it has coins |
 | [known-25](known-25-a-crowd-lies-about-the-height.md) | a crowd that holds most connected channels blinds a hub by lying about the height |
 | [known-26](known-26-tests-of-replication-fail-on-a-busy-host.md) | three tests of replication fail now and then under the race detector on a busy host |
+| [known-3](known-3-small-forward-booked-as-a-fee.md) | a forward that the hub pays for itself is booked as a close's fee |
+| [known-4](known-4-an-old-disk-publishes.md) | a phone on an old disk can publish a revoked commitment |
+| [known-5](known-5-no-coin-in-a-rising-market.md) | a phone with no coin loses payments in flight if the market more than doubles, or its peer is older |
+| [known-6](known-6-records-dropped-unsaid.md) | after an override, a machine that needs a whole snapshot drops its records unsaid |
+| [known-7](known-7-sweep-pays-any-spike.md) | a claim with no deadline pays any market rate, up to half of its amount |
+| [known-8](known-8-long-pauses-in-deep-overload.md) | in deep overload a pause has lasted 10 s, and bumps were lost |
+| [known-9](known-9-look-up-never-ends.md) | a settlement waits for a look-up that quick blocks keep from ending |
 | [lab](lab-audit-after-an-unfinished-drain.md) | the audit says `wrong` after a drain that did not end |
 | [lantern-1](lantern-1-strangers-claims-stall-a-restored-hub.md) | strangers' claims stall a restored hub at every block |
 | [lantern-2, lantern-3](lantern-2-one-claim-collects-from-two-payers.md) | one claim collects from two payers, or books two losses |
 | [lantern-4](lantern-4-the-upgrade-excuses-any-burst.md) | the upgrade excuses a burst of any size |
+| [latch-10](latch-10-a-space-in-a-revocation.md) | a space in `--revoke` left a name in force |
+| [latch-5](latch-5-the-address-server-is-given-the-hubs-secrets.md) | the manual puts the hub's secrets on the public address server |
 | [lead](lead-a-burst-freezes-lnds-balance.md) | A burst of payments from lnd leaves it a bond that only a close frees |
 | [lead](lead-a-hanging-estimate.md) | a server that hangs on its fee estimate alone holds up every block |
 | [lead](lead-a-hangup-ends-a-node-unsaid.md) | a hangup ends a node with no line in its log |
@@ -342,6 +381,10 @@ Some earlier bugs have some of those names too. Those that are open are in [the 
 | [lead](lead-many-expiries-take-a-coin-each.md) | many timeouts of one close wait for a coin each |
 | [lead](lead-one-broadcast-holds-the-rest.md) | one broadcast that fails at the HTTP level holds all later ones |
 | [leads-1](leads-1-abandoned-lists.md) | the invoice token stops the hub with lists that it abandons |
+| [leads-10](leads-10-secret-in-the-chain-url.md) | a secret in the chain URL is shown to lesser tokens |
+| [leads-11](leads-11-three-wrong-balances.md) | three wrong balances, of a long-waiting close, a splice on a closing channel, and a disk from before a splice |
+| [leads-12](leads-12-keys-and-guards.md) | `--key ""` pays twice, a failed key pays after a pruning, and capacity is sold without the token |
+| [leads-13](leads-13-six-small-leads.md) | three errors in the export, a payment that stays `unknown`, a child that is never bumped, and a muster that skips a shard |
 | [leads-2](leads-2-small-payments-have-no-limit.md) | payments just above dust count toward no limit |
 | [leads-3](leads-3-closes-with-nothing-in-flight-hold-every-coin.md) | force-closes with nothing in flight hold every coin in a dear market |
 | [leads-4](leads-4-no-close-without-the-control-group.md) | a shard that cannot reach the control group publishes no commitment and no penalty |
@@ -350,14 +393,10 @@ Some earlier bugs have some of those names too. Those that are open are in [the 
 | [leads-7](leads-7-restored-hub-refunds-a-held-forward.md) | a hub restored from a snapshot refunds a forward that its payee still holds |
 | [leads-8](leads-8-dropped-backups.md) | backups past 256 KiB in a block are dropped, and their sender believes them held |
 | [leads-9](leads-9-retryable-after-money-has-moved.md) | `BumpSplice` says `peer_offline`, and `PayInvoice` says `busy`, after money has moved |
-| [leads-10](leads-10-secret-in-the-chain-url.md) | a secret in the chain URL is shown to lesser tokens |
-| [leads-11](leads-11-three-wrong-balances.md) | three wrong balances, of a long-waiting close, a splice on a closing channel, and a disk from before a splice |
-| [leads-12](leads-12-keys-and-guards.md) | `--key ""` pays twice, a failed key pays after a pruning, and capacity is sold without the token |
-| [leads-13](leads-13-six-small-leads.md) | three errors in the export, a payment that stays `unknown`, a child that is never bumped, and a muster that skips a shard |
 | [leads-stay-uneven](leads-stay-uneven.md) | the adviser can leave one machine with two leads and another with none |
 | [ledger-1](ledger-1-early-copy-misses-deposits.md) | a copy from before the wallet's first address looks only 20 addresses ahead |
-| [ledger-1 to ledger-4](ledger-2-faults-of-two-fixes.md) | faults in the fixes of claims-2 and suspects-2 |
 | [ledger-2](ledger-2-a-pause-waits-for-the-chain.md) | a standard splice waits for the chain server inside its pause |
+| [ledger-1 to ledger-4](ledger-2-faults-of-two-fixes.md) | faults in the fixes of claims-2 and suspects-2 |
 | [ledger-3](ledger-3-an-override-stops-the-mail.md) | after an override that lost records, a shard never exchanges another letter |
 | [ledger-4](ledger-4-a-first-pruning-forgets-a-final-failure.md) | a shard's first pruning forgets a final failure, and its key then pays |
 | [ledger-5](ledger-5-a-ghost-of-the-lost-history.md) | after an override, a machine stays sidelined by a history that was lost |
@@ -372,22 +411,33 @@ Some earlier bugs have some of those names too. Those that are open are in [the 
 | [links-7](links-7-a-slow-cooperative-close.md) | forcing a slow cooperative close cannot replace it, and ends its alarm |
 | [links-8, network-9](links-8-core-lightning-disowns-a-splice.md) | a splice that Core Lightning disowns stops or closes the channel |
 | [links-9](links-9-a-reader-that-goes-away.md) | the program dies of SIGPIPE when the reader of its output or log goes away |
+| [logs-1](logs-1-a-lost-offer-is-refunded-too-soon.md) | a hub refunded a lost offer that its payee could still claim |
 | [lone-1](lone-1-a-phone-knows-only-a-dead-address.md) | a phone knows only the address of a dead machine |
 | [majority-3](majority-3-a-backlog-keeps-a-slow-leader.md) | a backlog keeps a slow leader in its place |
 | [majority-4](majority-4-one-override-is-counted-twice.md) | some groups count one override twice |
 | [majority-5](majority-5-an-override-of-many-shards-is-slow.md) | after an override, a hub of many shards serves nothing for a minute |
 | [manual-1, roots-4, shards-1](manual-1-a-proof-that-halted-nothing.md) | a peer's proof of a stale disk halted nothing |
-| [manual-2](manual-2-connect-lifts-the-limits-on-theft.md) | `spliced connect` silently lifts the limits on theft |
-| [manual-6](manual-6-an-upgraded-hub-keeps-a-short-delta.md) | an upgraded hub keeps a CLTV delta of 80 |
-| [manual-7, manual-8, manual-10, manual-13, manual-15, manual-17, manual-22, manual-23, fringe-7](manual-7-pages-that-contradict-each-other.md) | pages that contradict each other or the code |
 | [manual-14, manual-18, manual-19, manual-21, unlisted-44](manual-14-promises-that-had-become-weaker.md) | promises that had become weaker |
 | [manual-17, unlisted-17](manual-17-answers-that-cannot-be-final.md) | answers that cannot be final |
+| [manual-2](manual-2-connect-lifts-the-limits-on-theft.md) | `spliced connect` silently lifts the limits on theft |
 | [manual-24](manual-24-a-merchant-forwards.md) | a merchant's settings turn on forwarding |
+| [manual-6](manual-6-an-upgraded-hub-keeps-a-short-delta.md) | an upgraded hub keeps a CLTV delta of 80 |
+| [manual-7, manual-8, manual-10, manual-13, manual-15, manual-17, manual-22, manual-23, fringe-7](manual-7-pages-that-contradict-each-other.md) | pages that contradict each other or the code |
+| [marrow-1](marrow-1-a-decoy-hides-a-cheat-from-the-watch.md) | an unfunded channel that named a real funding hid a cheat from the watch of a shard with no leader |
+| [marrow-2](marrow-2-lookalike-commitments-stop-a-hub.md) | a stranger's lookalike commitments stop a hub for minutes |
+| [marrow-3](marrow-3-a-hub-keeps-an-invoice-from-being-cancelled.md) | a hub that repeats its question keeps an invoice from being cancelled |
+| [marrow-4](marrow-4-a-held-payment-is-not-delivered-over-the-payees.md) | a held payment is not delivered over the payee's other channel, if its own is force-closed during the hold |
+| [marrow-5](marrow-5-lookalike-commitments-fill-a-hub.md) | a stranger's lookalike commitments fill a hub's memory |
 | [mason-1](mason-1-a-restore-is-dated-too-early.md) | a restore was redated to before it happened |
 | [mason-7](mason-7-a-second-override-changes-an-old-row.md) | a second override changed the row of the first |
 | [mempool-1](mempool-1-a-full-cluster-stops-a-settlements-bump.md) | a full cluster stops a settlement's automatic bump |
 | [merge-1](merge-1-an-override-loses-an-emptied-shards-totals.md) | an override loses the forwarding totals of an emptied shard |
 | [miller-1](miller-1-a-dropped-splice-in-counts-twice.md) | a hub's splice-in that a bump has dropped counts twice |
+| [miller-10](miller-10-a-dead-payout-cannot-be-cancelled.md) | a dead payout cannot be cancelled unless it is the first of its batch |
+| [miller-11](miller-11-a-bump-past-its-budget-is-accepted.md) | a bump past its budget is accepted if the settlement has a child |
+| [miller-12](miller-12-no-room-for-the-change.md) | a hub's accepted splice-in fails after a withdrawal that the node allowed |
+| [miller-13](miller-13-a-refund-stops-at-the-budget.md) | an abandoned settlement's refund stops at the budget, and cannot be bumped |
+| [miller-14](miller-14-a-payout-waits-in-silence.md) | a payout waits behind a purchase with no reason |
 | [miller-2](miller-2-nothing-follows-a-failed-round.md) | after one failed round, a settlement is never tried or bumped again |
 | [miller-3](miller-3-a-settlement-that-is-never-locked.md) | a peer that never locks or buries a settlement raises no alarm |
 | [miller-4](miller-4-a-failed-bump-leaves-members-out.md) | after a bump that came to nothing, members read as left out |
@@ -396,11 +446,6 @@ Some earlier bugs have some of those names too. Those that are open are in [the 
 | [miller-7](miller-7-a-negotiated-splice-out-is-spendable.md) | a splice-out counts as spendable while it is negotiated |
 | [miller-8](miller-8-a-child-strands-the-change.md) | a cheap child strands the hub's change |
 | [miller-9](miller-9-a-payment-costs-a-place-in-a-bump.md) | a payment in flight throws an honest member out of a bump |
-| [miller-10](miller-10-a-dead-payout-cannot-be-cancelled.md) | a dead payout cannot be cancelled unless it is the first of its batch |
-| [miller-11](miller-11-a-bump-past-its-budget-is-accepted.md) | a bump past its budget is accepted if the settlement has a child |
-| [miller-12](miller-12-no-room-for-the-change.md) | a hub's accepted splice-in fails after a withdrawal that the node allowed |
-| [miller-13](miller-13-a-refund-stops-at-the-budget.md) | an abandoned settlement's refund stops at the budget, and cannot be bumped |
-| [miller-14](miller-14-a-payout-waits-in-silence.md) | a payout waits behind a purchase with no reason |
 | [million-1](million-1-phones-fail-to-connect.md) | phones fail to connect after a machine is killed |
 | [million-2](million-2-bumps-ratchet-over-the-market.md) | a settlement's bumps ratchet over the market |
 | [money-1](money-1-stranger-freezes-a-balance.md) | a stranger freezes a customer's balance with payments that fail |
@@ -418,23 +463,32 @@ Some earlier bugs have some of those names too. Those that are open are in [the 
 | [notary-3](notary-3-a-purchase-waits-in-silence.md) | a purchase of capacity waited behind the hub's own request, with no reason and no end |
 | [notary-4](notary-4-one-key-for-two-swap-ins.md) | one key named two swap-ins |
 | [notary-5](notary-5-a-power-cut-after-a-checkpoint-loses-forwards.md) | a power cut soon after a checkpoint took forwards out of the history |
+| [oath-1](oath-1-a-debt-is-paid-twice.md) | a customer has a sound hub pay one debt twice, or halts it |
+| [oath-10](oath-10-a-denied-payment-leaves-no-sign.md) | a hub that denies having collected a payment leaves no sign |
+| [oath-2](oath-2-a-note-is-paid-to-strangers.md) | a restored hub pays one note to every stranger that has named its funding |
+| [oath-3](oath-3-a-member-robs-a-hub-after-a-false-death.md) | a member robs a hub that has taken a live settlement for dead |
+| [oath-4](oath-4-a-hub-keeps-what-the-policy-rules-out.md) | a hub keeps a payment that the policy rules out |
+| [oath-5](oath-5-a-forged-close.md) | a forged close hides the theft of a first payment |
+| [oath-6](oath-6-a-withdrawal-passes-for-a-close.md) | a stranger takes a withdrawal out of the export |
+| [oath-7](oath-7-a-hub-writes-any-sum.md) | a hub writes any sum into a wallet's books |
+| [oath-8](oath-8-unfunded-channels-use-up-the-towers-token.md) | zero-conf channels that are never funded have no bound, and use up the tower's token |
 | [olddisk-1](olddisk-1-a-given-up-output-leaves-its-payment-pending.md) | a payment of about 580 sat stays pending for ever |
 | [open-restore, vault-trust](open-restore-and-vault-trust.md) | a phone that is lost during a payment, and a vault that is silent or lies |
 | [operator-1](operator-1-add-beside-a-low-disk.md) | with one disk low, `cluster add` makes the hub refuse every payment |
+| [operator-10](operator-10-settled-too-soon.md) | `cluster status --wait` says settled before a restarted machine has joined |
+| [operator-11](operator-11-no-backup-for-a-closing-channel.md) | a channel that is force-closing at the upgrade never gets its backup |
+| [operator-12](operator-12-old-token-not-copied.md) | a machine added during a rotation refuses the old token |
 | [operator-2](operator-2-one-warming-server-stops-the-hub.md) | after a power cut, one chain server that is warming up stops the whole hub |
 | [operator-3](operator-3-a-copy-from-before-the-first-start.md) | a copy from before the first `run` restores as an empty node, with no warning |
 | [operator-4](operator-4-restored-payer-says-failed.md) | a restored node reports a payment that was paid as `failed` and retryable |
 | [operator-6](operator-6-a-cursor-skips-events.md) | a stored cursor silently skips events after a restore |
 | [operator-8](operator-8-drains-at-once.md) | drains at one moment, or on a stale list, leave fewer than three machines |
 | [operator-9](operator-9-a-restart-forgets-an-open-channel.md) | a restart makes a restored node forget that a peer has yet to close |
-| [operator-10](operator-10-settled-too-soon.md) | `cluster status --wait` says settled before a restarted machine has joined |
-| [operator-11](operator-11-no-backup-for-a-closing-channel.md) | a channel that is force-closing at the upgrade never gets its backup |
-| [operator-12](operator-12-old-token-not-copied.md) | a machine added during a rotation refuses the old token |
+| [ops-11](ops-11-new-hub-has-no-reserve.md) | a new hub that is well funded has no reserve, and pages its operator |
 | [ops-2](ops-2-settled-on-an-old-disk-stays-paid.md) | on a restored disk a hold invoice is settled, and stays `paid` while its payer is refunded |
 | [ops-3](ops-3-a-machine-that-no-peer-reaches.md) | a machine whose address for peers is down keeps its leads, and its phones are sent to it for ever |
 | [ops-5](ops-5-sibling-commitment-taken-for-its-own.md) | on a disk that lacks a splice, a channel of c30e0fd takes its sibling's commitment for its own |
 | [ops-8](ops-8-format-4-transactions-are-never-bumped.md) | what c30e0fd sent, and is unmined at the upgrade, can never be bumped |
-| [ops-11](ops-11-new-hub-has-no-reserve.md) | a new hub that is well funded has no reserve, and pages its operator |
 | [override-1](override-1-the-payees-shard-forgets-a-forward.md) | the hub loses a forward that only the payee's shard has forgotten |
 | [override-2](override-2-the-payers-shard-forgets-a-preimage.md) | the hub loses a forward whose preimage only the payer's shard has forgotten |
 | [override-3](override-3-the-payers-shard-forgets-a-failure.md) | a payer closes for a forward whose failure its shard has forgotten |
@@ -461,9 +515,16 @@ Some earlier bugs have some of those names too. Those that are open are in [the 
 | [peer-7](peer-7-warnings-fill-the-log.md) | a stranger writes 65 MB a second to the log |
 | [penalty-never-outbids-a-timeout](penalty-never-outbids-a-timeout.md) | A penalty never outbids the cheat's unmined timeout |
 | [pending-1](pending-1-a-close-that-the-wallet-hears-of-late.md) | a close that the wallet hears of late stays pending for ever |
+| [pledge-6](pledge-6-a-resumed-wallet-keeps-a-payment-pending.md) | a resumed wallet kept a finished payment pending for 460 blocks |
+| [pledge-7](pledge-7-a-resumed-wallet-cancels-a-paid-invoice.md) | a resumed wallet cancelled a paid invoice |
+| [pledge-8](pledge-8-a-restored-phone-pays-an-offer-twice.md) | a restored payer paid an offer twice |
 | [ploys-1](ploys-1-no-margin-no-early-close.md) | an opener that pays just the market switches off a phone's early close |
 | [ploys-2](ploys-2-a-phone-holds-through-a-rise.md) | a phone that holds a payment through a slow rise loses it |
 | [ploys-3](ploys-3-both-sides-fill-the-close.md) | our outputs and the peer's allowance each fill the close |
+| [plumb-1](plumb-1-a-limited-sweep-starves-a-payee.md) | a sweep that its fee limit holds up keeps a payment from its payee |
+| [plumb-2](plumb-2-one-limit-holds-up-anothers-opening.md) | one caller's fee limit holds up another's opening |
+| [plumb-3](plumb-3-held-payments-stop-named-peers.md) | a stranger's held payments stop a hub's named peers |
+| [plumb-4](plumb-4-a-limit-before-finalize-stops-all-bumps.md) | a transaction with a fee limit from before `finalize` is never bumped |
 | [porter-1, porter-2, porter-3, porter-4, porter-5](porter-1-a-second-hub-holds-a-payment.md) | faults in the fixes of daily-7, unlisted-24 and manual-6 |
 | [porter-3 and porter-4](porter-3-tokens-and-webhooks.md) | a token paid for others' channels, and two fixes waited for `cluster finalize` |
 | [porter-6](porter-6-a-small-output-keeps-a-close-open.md) | a small output kept a force-close open for months |
@@ -496,6 +557,7 @@ Some earlier bugs have some of those names too. Those that are open are in [the 
 | [purse-5](purse-5-an-opener-burns-its-bond-as-a-fee.md) | an opener burnt its bond as the commitment's fee |
 | [push-1](push-1-a-restored-hub-forgets-a-push.md) | a restored hub forgets a payment that it has collected and not yet spliced in |
 | [push-2](push-2-no-money-is-kept-for-a-debt.md) | the wallet keeps nothing for a debt that a new channel is to repay |
+| [queue-1](queue-1-a-restored-hub-leaves-a-queued-push-unpaid.md) | a restored hub leaves a queued push unpaid |
 | [quorum-1](quorum-1-any-start-wipes-the-last-word.md) | any start wipes the last word |
 | [quorum-2](quorum-2-a-mute-machine-is-never-spared.md) | a machine that can be dialled and sends nothing is never spared |
 | [quorum-3](quorum-3-a-stop-withdraws-the-word.md) | a machine that stops itself withdraws its word |
@@ -503,6 +565,8 @@ Some earlier bugs have some of those names too. Those that are open are in [the 
 | [quorum-5](quorum-5-a-second-rollback-leaves-no-sign.md) | a second rollback, to a later snapshot, leaves no sign |
 | [quota-1](quota-1-unsigned-failures-give-a-fresh-quota.md) | a payee gets a fresh quota for failures that it does not sign |
 | [raft-1](raft-1-override-outvotes-the-survivor.md) | an override lets two empty machines outvote the survivor, and the hub comes up with nothing |
+| [raft-10](raft-10-a-deaf-machine-is-recalled.md) | a machine that can send but not receive is recalled, and the next restart stops the hub |
+| [raft-11](raft-11-an-unused-override-lingers.md) | an override that came to nothing keeps the second machine from returning |
 | [raft-2](raft-2-one-cut-link.md) | one cut link between two machines hangs payments, and then loses them |
 | [raft-3](raft-3-copies-flood-a-narrow-link.md) | on links of 100 or 200 Mbit/s a machine that is behind never catches up |
 | [raft-4](raft-4-copies-restart-on-a-slow-disk.md) | on a disk whose flushes take 0.2 s an emptied machine never catches up |
@@ -511,8 +575,6 @@ Some earlier bugs have some of those names too. Those that are open are in [the 
 | [raft-7](raft-7-a-mute-adviser.md) | a first machine that cannot dial stops all moves |
 | [raft-8](raft-8-two-advisers.md) | after 10 minutes of one cut link, replicas move to and fro |
 | [raft-9](raft-9-add-waits-for-a-hung-disk.md) | `cluster add` and `cluster drain` hang while one machine's disk does |
-| [raft-10](raft-10-a-deaf-machine-is-recalled.md) | a machine that can send but not receive is recalled, and the next restart stops the hub |
-| [raft-11](raft-11-an-unused-override-lingers.md) | an override that came to nothing keeps the second machine from returning |
 | [rates-1](rates-1-closing-offer-before-our-shutdown.md) | a busy node refuses Core Lightning's closing offer after a reconnection |
 | [reader-1](reader-1-quick-blocks-starve-an-export.md) | an export never answers while empty blocks come quickly |
 | [rebalance-1](rebalance-1-restarts-put-off-a-rebalancing.md) | a restart in each block put off a rebalancing for good |
@@ -525,6 +587,10 @@ Some earlier bugs have some of those names too. Those that are open are in [the 
 | [recorder-1](recorder-1-a-hub-keeps-what-a-payee-did-not-take.md) | a hub keeps what the payee of a trampoline payment did not take |
 | [recorder-2](recorder-2-a-first-payment-joins-two-payers.md) | a first payment joins one payer's part to another's whole payment |
 | [recorder-3, recorder-4, recorder-5, recorder-6, forwards-1, forwards-2, unlisted-7, suspects-7, hunches-1, backups-11](recorder-3-lost-forwards-were-matched-by-hash.md) | lost forwards were matched by their hash |
+| [reel-1](reel-1-a-slow-clock-cancels-a-paid-invoice.md) | a resumed phone with a slow clock cancels a paid invoice |
+| [reel-2](reel-2-a-second-resume-closes-an-idle-channel.md) | a second resume closes a channel that had no payment |
+| [reel-3](reel-3-a-retry-that-is-waiting-for-the-hub-when.md) | a retry that is waiting for the hub when the hub proves the state stale ends as `rejected` for good, though its key has paid |
+| [network-4, network-5](refused-broadcasts.md) | a close ran toward a ban by its server, and a child waited a block |
 | [relay-1](relay-1-a-restored-hub-loses-a-settled-relay.md) | a restored hub loses a relay whose parts settled only in the lost state |
 | [relay-2](relay-2-an-overridden-shard-drops-a-preimage.md) | an overridden shard drops the preimage of an HTLC that it has not locked in |
 | [relay-3](relay-3-an-absent-routing-peer-fails-a-payment-for-good.md) | one offline or drained routing peer fails a payment for good |
@@ -536,6 +602,7 @@ Some earlier bugs have some of those names too. Those that are open are in [the 
 | [relics-3](relics-3-a-forced-close-is-also-signed.md) | an early closing offer forces the close, and is then signed too |
 | [relics-4](relics-4-a-napping-phone-never-closes-early.md) | a phone that naps never makes the early close for a held payment |
 | [relics-5](relics-5-short-spells-never-recall-a-coin.md) | a phone that runs for seconds at a time never recalls its coin |
+| [reload-1](reload-1-a-phone-quoted-the-old-price.md) | after a reload, a connected phone quotes the old trampoline price |
 | [replicas-2, replicas-3](replicas-2-founding-for-ever.md) | a founder without the control group counted as new at every start |
 | [replicas-6, suspects-3, replicas-8](replicas-6-an-old-sideline-outlives-an-override.md) | a machine that an override had passed over still vouched |
 | [replicas-7, 10, 11, fringe-3](replicas-7-a-live-replica-is-dropped.md) | an operator's step stopped a group, never ended, or was refused |
@@ -549,6 +616,10 @@ Some earlier bugs have some of those names too. Those that are open are in [the 
 | [reports-8](reports-8-an-offer-spoils-a-uri.md) | a BOLT 12 offer in `lightning=` makes a URI unpayable |
 | [reserve-1](reserve-1-pinned-closes-hold-a-small-reserve.md) | pinned closes hold every coin of a small reserve, and another channel's payment is lost |
 | [resize-1, funds-9, funds-10](resize-1-the-reserve-was-never-set-aside.md) | the anchor reserve was only whichever coins had the right size |
+| [resize-10](resize-10-a-refused-bump-raises-the-fee-limit.md) | a refused bump still raised the request's fee limit |
+| [resize-11](resize-11-a-splice-in-that-no-settlement-can-fund.md) | a hub accepted a splice-in that no settlement could fund |
+| [resize-12, servers-14](resize-12-a-lost-funding-repaid-too-little.md) | the end of a channel whose funding never came |
+| [resize-13](resize-13-drafts-are-spoiled-in-turn.md) | one peer held a settlement up by spoiling its drafts in turn |
 | [resize-2 and push-2](resize-2-anchors-are-cut-from-a-customers-money.md) | the hub used money that it owed |
 | [resize-3](resize-3-accept-rules-refuse-a-repayment.md) | a wallet's `accept` rules refused the channel that repaid it |
 | [resize-4, suspects-14, routing-8](resize-4-two-doubts-that-did-not-end.md) | doubts after a restart that did not end |
@@ -557,14 +628,10 @@ Some earlier bugs have some of those names too. Those that are open are in [the 
 | [resize-7](resize-7-a-members-coin-is-never-spent-back.md) | a coin that was signed into a withheld settlement never came back |
 | [resize-8](resize-8-one-payouts-fee-fails-the-next.md) | one payout's fee was paid with the next one's money |
 | [resize-9 and suspects-25](resize-9-sales-ignore-the-hubs-settings.md) | sales ignored the largest channel and a channel's own fee |
-| [resize-10](resize-10-a-refused-bump-raises-the-fee-limit.md) | a refused bump still raised the request's fee limit |
-| [resize-11](resize-11-a-splice-in-that-no-settlement-can-fund.md) | a hub accepted a splice-in that no settlement could fund |
-| [resize-12, servers-14](resize-12-a-lost-funding-repaid-too-little.md) | the end of a channel whose funding never came |
-| [resize-13](resize-13-drafts-are-spoiled-in-turn.md) | one peer held a settlement up by spoiling its drafts in turn |
 | [restore-1](restore-1-a-pruned-keysend-is-taken-again.md) | a keysend whose invoice has been pruned is taken a second time |
 | [restore-1, restore-3, restore-4 and restore-6](restore-1-adopted-transactions-are-mishandled.md) | a restored wallet mishandled what it found in the mempool |
-| [restore-2](restore-2-an-override-leaves-a-payment-pending.md) | after an override that lost records, a payment of the hub's stays pending for good |
 | [restore-2](restore-2-a-recalled-splice-in-counts-twice.md) | a member's recalled splice-in counted twice |
+| [restore-2](restore-2-an-override-leaves-a-payment-pending.md) | after an override that lost records, a payment of the hub's stays pending for good |
 | [restore-5](restore-5-a-debt-freezes-the-hubs-own-money.md) | a small debt froze the hub's own money |
 | [restore-7](restore-7-an-old-receipt-collects-from-a-second-payer.md) | an old receipt collects from a second payer |
 | [review-1](review-1-payments-over-a-signed-close.md) | a restored node takes payments over a close that it had signed |
@@ -575,12 +642,22 @@ Some earlier bugs have some of those names too. Those that are open are in [the 
 | [review-8](review-8-a-dropped-feature-bit.md) | a hub that drops its feature bit gets HTLCs with no prepaid timeout |
 | [review-9](review-9-hindered-is-never-cleared.md) | two brief hindrances fail a request |
 | [rise-9](rise-9-a-phone-closes-early-for-its-own-payments.md) | a phone with a reserve closed its channel early for its own payments |
+| [roll-1](roll-1-a-retry-under-another-token-pays-twice.md) | a retry under a successor token paid twice |
+| [roll-11](roll-11-a-silence-ends-the-wait-for-forwards.md) | a silence or a restart ended the wait for a drained machine's forwards |
+| [roll-16](roll-16-bumps-pass-a-callers-fee-limit.md) | automatic bumps pass a caller's fee limit |
+| [roll-2](roll-2-a-retried-offer-is-paid-twice-after-a-restore.md) | a retried offer was paid twice after a restore |
+| [roll-3](roll-3-a-survivor-that-lacks-old-history-never-serves.md) | a survivor that lacked its old penalty history never served again |
+| [roll-4 and sealed-7](roll-4-a-busy-old-phone-keeps-a-restore-out.md) | a phone in use kept its owner's restore out |
+| [roll-5](roll-5-a-wallet-at-its-quota.md) | a wallet at its quota could neither pay nor prune |
+| [roll-6 and sealed-10](roll-6-a-second-move-forgets-the-first-vault.md) | a vault that was left unheard was never told |
+| [roll-7](roll-7-a-restore-drops-the-tower.md) | a restore drops the tower in silence |
+| [roll-9](roll-9-a-phone-with-no-vault-cannot-refund.md) | a phone with no vault cannot refund a payment made during a splice |
 | [rollback-1, rollback-2](rollback-1-two-phones-after-a-vaults-rollback.md) | after a vault has lost a restore, the replaced phone acts again, and its successor overwrites that |
 | [roots-3](roots-3-a-halted-copy-closes-younger-channels.md) | an old directory that is started by mistake closes younger channels |
 | [routing-1](routing-1-a-part-of-an-expired-invoice-crashes-its-payee.md) | a part of a payment to an expired invoice crashes its payee at every start |
+| [routing-12](routing-12-an-empty-graph-is-called-synced.md) | an empty graph is called synced |
 | [routing-2 to 7, 10, 11, 13, reports-5, reports-9, suspects-19, suspects-30, foreign-4](routing-2-final-answers-while-a-way-is-left.md) | payments that can be made fail for good |
 | [routing-9](routing-9-a-restart-forgets-a-splicing-channel.md) | a restart forgets a public channel that is being spliced |
-| [routing-12](routing-12-an-empty-graph-is-called-synced.md) | an empty graph is called synced |
 | [ruses-1](ruses-1-an-opener-makes-the-jump-itself.md) | an opener makes the jump in fees itself, by `update_fee` |
 | [ruses-2](ruses-2-a-forfeit-hidden-in-an-htlc.md) | a payer hides its forfeit in an HTLC, and a parked commitment robs the hub again |
 | [ruses-3](ruses-3-a-held-forward-on-a-cheap-splice.md) | a held forward outlasts a slow rise on a cheap splice |
@@ -589,10 +666,29 @@ Some earlier bugs have some of those names too. Those that are open are in [the 
 | [ruses-7](ruses-7-an-early-close-is-over-its-own-limit.md) | under about 450,000 sat, an early close already costs more than the hub will pay |
 | [ruses-8](ruses-8-early-closes-wait-for-coins.md) | many early closes wait for coins until the rise has passed them |
 | [saddler-1](saddler-1-a-pruning-server-strands-a-restore.md) | a restore is stuck once its pruned server prunes further |
+| [report-1, report-3, provider-1, provider-3, provider-4, provider-6, network-6](sales-decided-too-early.md) | sales and waits rested on what was true earlier, or on a hub that had not been heard |
 | [sawyer-1](sawyer-1-a-coin-that-is-out-never-reaches-a-claim.md) | a coin in one close's cheap transaction never reached another's claim |
+| [scale-1, scale-2, scale-3](scale-1-one-machines-fault-spreads.md) | one machine's flipped bit or panic spread to the hub |
 | [scribe-1](scribe-1-a-repeated-splice-is-charged-again.md) | a repeated splice is charged again |
 | [scribe-2 and scribe-3](scribe-2-coins-for-the-reserve-refuse-a-spend.md) | the coins that were to be cut for the reserve had a spend refused |
 | [The scripts](scripts.md) | the scripts of earlier bugs against 0.6.0, and the tests that replace those that stopped |
+| [sealed-1](sealed-1-a-resumed-phone-gives-back-a-paid-invoice.md) | a resumed phone gave back a paid invoice |
+| [sealed-10](sealed-10-a-vault-that-was-left-twice.md) | a vault that was left twice was never told |
+| [sealed-12](sealed-12-a-full-wallet-cannot-leave.md) | a full wallet could not leave its vault |
+| [sealed-13](sealed-13-no-phone-is-asked-to-seal.md) | after a failover no phone was asked to seal |
+| [sealed-14](sealed-14-a-write-that-no-standby-has.md) | on mainnet the vault acknowledged a write that no standby had |
+| [sealed-15](sealed-15-a-run-ends-before-the-vault-has-the-wallet.md) | a run ended before the vault had the wallet |
+| [sealed-16](sealed-16-a-wallet-is-superseded-by-its-predecessor.md) | a wallet was superseded by its own dead predecessor |
+| [sealed-2](sealed-2-a-protected-wallet-is-too-large-to-restore.md) | a protected wallet was too large to restore |
+| [sealed-3, 4, 5 and 13](sealed-3-an-old-primary-stops-the-vault.md) | the vault did not follow a failover of PostgreSQL |
+| [sealed-4](sealed-4-a-vault-stays-down-after-a-failover.md) | the vault stayed down if the primary first lost its standbys |
+| [sealed-5](sealed-5-a-silent-host-with-two-addresses.md) | a silent host with two addresses kept the vault down |
+| [sealed-7](sealed-7-a-phone-in-use-cannot-be-replaced.md) | a phone that was in use could not be replaced |
+| [seam-1](seam-1-a-restore-leaves-an-addresses-invoice-open.md) | a restore left the invoice of a Lightning address open, and it was paid twice |
+| [seam-3](seam-3-a-rotated-token-cannot-find-its-payment.md) | a rotated token was told that its own payment did not exist |
+| [seam-5](seam-5-a-long-key-ends-the-lists.md) | a long key ended the lists of payments and the history |
+| [seam-7](seam-7-any-token-names-a-key-owner-for-an-offer.md) | any token could give `key_owner` with `CreateOffer` |
+| [seam-8](seam-8-the-list-of-offers-waits-for-the-chain.md) | an app's list of offers waited for the chain |
 | [seams-1](seams-1-cancelled-splice-out-stays.md) | a cancelled splice-out keeps its money if its replacement is over the fee limit |
 | [seams-2](seams-2-lnd-closes-to-dust.md) | lnd's close to a P2SH address never ends if it owns 354 to 539 sat |
 | [seams-3](seams-3-no-balance-to-clear-a-splice.md) | an end with nothing in the channel never clears its withdrawn splice-in |
@@ -605,25 +701,29 @@ Some earlier bugs have some of those names too. Those that are open are in [the 
 | [seed-hub-2](seed-hub-2-a-lost-timeout-takes-a-collected-forward.md) | a lost state's timeout takes back a forward that the restored hub has collected |
 | [seed-retry-1](seed-retry-1-a-paid-invoice-read-failed.md) | after a restore from the seed, a paid invoice read `failed` |
 | [seed-retry-2](seed-retry-2-a-clock-step-hid-a-loss.md) | a clock that stepped back hid a close's loss from the export |
-| [seeds-9100082](seeds-9100082-a-prepaid-claim-is-the-payers-price.md) | the simulator held a prepaid claim to the wrong node's estimate |
-| [seeds-75066916](seeds-75066916-the-outside-check-met-a-known-wait.md) | a survivor that was down for a second vouched for nobody |
+| [seeds-11](seeds-11-a-phone-with-a-utxo-closes-early.md) | a phone that has a UTXO closes early, as if it had none |
 | [seeds-138279766](seeds-138279766-reorgs-doubled-a-penalty.md) | each reorg doubled the fee of a penalty on an HTLC |
 | [seeds-138280000](seeds-138280000-a-phone-crashes-as-two-channels-close.md) | a phone crashes when one channel freezes while another closes |
 | [seeds-138280356](seeds-138280356-a-renewal-spent-the-reserve.md) | a hub's reserve ran out, and a renewal had spent some of it |
-| [seeds-459001634](seeds-459001634-a-half-copied-channel.md) | a leaderless shard raised an alarm for a channel that a move had half copied |
 | [seeds-138280402](seeds-138280402-the-check-counted-a-fulfill-that-never-arrived.md) | the simulator counted a fulfill that never arrived |
 | [seeds-138280883](seeds-138280883-our-close-of-a-younger-channel-with-no-peer-storage.md) | a restored node loses its own force-close if the peer keeps no backup |
 | [seeds-138281351](seeds-138281351-the-check-takes-a-claim-for-lighter.md) | the simulator takes a claim for lighter than it is |
+| [seeds-165](seeds-165-three-seeds-of-one-commit.md) | a bump was never answered, and two checks of the simulator were wrong |
 | [seeds-240212729](seeds-240212729-the-check-wanted-a-replaced-splice-pending.md) | the outside check wanted a replaced splice to be pending |
-| [servers-2](servers-2-old-electrs-proofs.md) | no Merkle proof from electrs up to 0.11.0 was accepted |
-| [servers-3](servers-3-short-runs-ignore-the-fallback.md) | a phone ignored its fallback for the first 40 s of each run |
-| [network-2, network-3, network-7](unread-scripts.md) | a script that a server had not shown passed for an empty one |
-| [network-4, network-5](refused-broadcasts.md) | a close ran toward a ban by its server, and a child waited a block |
-| [provider-2, unlisted-22](unread-blocks.md) | a balance was complete although blocks that mattered were unread |
-| [report-5, provider-7](ignored-arguments.md) | calls ignored an argument, or blamed the wrong one |
-| [servers-5](servers-5-a-metering-server-bans-the-phone.md) | a restore got a light phone banned by ElectrumX |
-| [servers-7](servers-7-what-a-server-cannot-give.md) | deposits vanished once a server refused an address's history |
+| [seeds-459001634](seeds-459001634-a-half-copied-channel.md) | a leaderless shard raised an alarm for a channel that a move had half copied |
+| [seeds-75066916](seeds-75066916-the-outside-check-met-a-known-wait.md) | a survivor that was down for a second vouched for nobody |
+| [seeds-9100082](seeds-9100082-a-prepaid-claim-is-the-payers-price.md) | the simulator held a prepaid claim to the wrong node's estimate |
 | [seeds-95000005](seeds-95000005-the-check-measured-a-claim-after-signing.md) | the simulator measured a claim after it was signed |
+| [sentry-1](sentry-1-a-guarded-phone-loses-a-payment-by-closing.md) | a guarded phone loses a payment by closing the channel for it |
+| [sentry-11](sentry-11-the-towers-alarm-is-late-and-stays.md) | the tower's alarm comes late, and stays on a closed channel |
+| [sentry-2](sentry-2-the-tower-pays-half-in-a-calm-market.md) | the tower gives half of a payment to the miners in a calm market |
+| [sentry-3](sentry-3-a-late-enrolment-is-called-guarded.md) | a channel that enrols after its close is called guarded |
+| [sentry-4](sentry-4-a-light-phone-ignores-its-towers-report.md) | a light phone ignores the close that its tower reports |
+| [sentry-5](sentry-5-a-phone-with-coins-draws-on-its-sponsor.md) | a phone that has coins draws on its sponsor |
+| [sentry-6](sentry-6-an-invoice-is-reversed-while-its-claim-is-out.md) | an invoice is `reversed` while the phone's claim is in the mempool |
+| [sentry-7](sentry-7-a-short-outage-loses-a-payment.md) | an outage of under 144 blocks loses a whole payment |
+| [sentry-8](sentry-8-a-tower-that-catches-up-drops-its-channels.md) | a tower that catches up drops the channels that have just enrolled |
+| [sentry-9](sentry-9-the-first-splice-guards-nothing.md) | the first splice after an upgrade can leave a channel unguarded |
 | [servers-10](servers-10-a-server-changes-a-splices-id.md) | a lying server force-closed a channel that was being spliced |
 | [servers-11](servers-11-a-server-one-block-behind.md) | payments hung if the independent server was a block behind at a start |
 | [servers-12](servers-12-the-whole-mempool-at-each-start.md) | as btcd's limited user, a node hung payments after each start |
@@ -632,6 +732,10 @@ Some earlier bugs have some of those names too. Those that are open are in [the 
 | [servers-16](servers-16-a-fast-clock-blinds-a-light-phone.md) | a light phone with a fast clock was blind for good on mainnet |
 | [servers-17](servers-17-a-new-address-is-not-watched.md) | a light phone showed no incoming deposit to its 21st unpaid address |
 | [servers-18](servers-18-a-slow-server-takes-the-others-turns.md) | the hub's server slowed the honest one until a short run saw nothing |
+| [servers-2](servers-2-old-electrs-proofs.md) | no Merkle proof from electrs up to 0.11.0 was accepted |
+| [servers-3](servers-3-short-runs-ignore-the-fallback.md) | a phone ignored its fallback for the first 40 s of each run |
+| [servers-5](servers-5-a-metering-server-bans-the-phone.md) | a restore got a light phone banned by ElectrumX |
+| [servers-7](servers-7-what-a-server-cannot-give.md) | deposits vanished once a server refused an address's history |
 | [shards-2 to 9, roots-2, roots-5](shards-2-a-move-changes-facts.md) | a move or a wrong clock changed facts |
 | [sieve-1](sieve-1-a-sound-link-is-shunned.md) | after a machine has frozen a few times, its sound links are shunned |
 | [sieve-2](sieve-2-a-drained-opener-keeps-a-phone-from-settling.md) | a phone with no coin cannot settle a held payment, though its hub is honest and connected |
@@ -645,19 +749,32 @@ Some earlier bugs have some of those names too. Those that are open are in [the 
 | [signing-4](signing-4-a-repeated-fee-had-no-ceiling.md) | a repeated fee update had no ceiling |
 | [signing-5](signing-5-a-time-lock-keeps-a-coin.md) | a peer's relative time lock kept the coin of a splice-in |
 | [signing-6](signing-6-a-commitment-with-no-output.md) | a commitment with no output was accepted |
-| [sim](sim-a-copy-that-begins-again.md) | a copy that begins again at its source never ends |
 | [sim-1](sim-1-an-uncollected-payment-is-booked-as-a-fee.md) | a payment that a close never brings in is booked as a fee, or as a gain |
 | [sim-2](sim-2-a-first-payment-fails-for-good-when-its-channel-closes.md) | a first payment fails for good when the channel that it waits on closes |
 | [sim-3](sim-3-a-payment-beside-a-signed-close-is-unknown.md) | a payment that never left is called `unknown`, after a crash in a cooperative close |
 | [sim-4](sim-4-a-parked-forward-hurries-an-older-close.md) | a parked forward hurries a close that cannot have carried it |
+| [sim](sim-a-copy-that-begins-again.md) | a copy that begins again at its source never ends |
 | [sim-207](sim-answer-to-an-earlier-roll-call.md) | a hub takes the answer to one roll call for that to the next |
 | [simulator-closes-a-store-under-a-copy](simulator-closes-a-store-under-a-copy.md) | the simulator panics in about one seed of 500 |
+| [sounder-1](sounder-1-an-older-phone-is-never-superseded.md) | a phone that a later release has replaced was never superseded |
+| [sounder-2](sounder-2-a-restored-tower-does-not-start.md) | a tower whose `store` was restored as its manual says did not start |
+| [sounder-3](sounder-3-the-upgrade-fills-a-vault.md) | the upgrade stopped a wallet whose vault was two thirds full |
+| [sounder-4](sounder-4-a-full-wallet-goes-on-growing.md) | a full wallet goes on growing until it is detached |
+| [sounder-5](sounder-5-a-tower-falls-behind-the-pruning.md) | a tower that is upgraded beside a pruned node can fall behind the pruning, and never punish again |
+| [sounder-6](sounder-6-accept-loss-deletes-sound-tables.md) | after the loss of one empty file, `accept-loss` deleted the tower's sound tables |
+| [sounder-7](sounder-7-a-restore-on-mainnet-cannot-keep-its-tower.md) | on mainnet a restore cannot keep its tower |
+| [sounder-8](sounder-8-the-alarm-outlasts-a-pruning.md) | the quota's alarm outlasted the pruning that it asked for |
+| [sounder-9](sounder-9-a-restore-forgets-a-former-vault.md) | a restore forgot the vault that had yet to hear that the wallet left it |
 | [spike-1](spike-1-a-member-signs-after-letting-go.md) | a member signs an old draft after letting its part go, and its hub takes its whole balance |
 | [spike-2](spike-2-parked-commitment-robs-a-phone.md) | a hub parks a revoked commitment, and robs a phone that has no coin |
 | [spike-3](spike-3-a-pinned-commitment.md) | a payer pins its own commitment with 24 descendants, and takes back a forward |
 | [spike-5](spike-5-a-peer-names-a-replacements-fee.md) | a peer invents the fee of a replacement that the node makes unasked |
 | [spike-6, guile-1](spike-6-a-cheap-splice-robs-a-phone.md) | a cheap splice lets a peer rob a phone that has no coin |
 | [splices-1](splices-1-vanished-peer-holds-our-coin.md) | a phone that vanishes before it signs holds a whole coin of the hub's for good |
+| [splices-10](splices-10-refund-ignores-the-budget.md) | the spend that ends an abandoned settlement ignores the budget |
+| [splices-11](splices-11-purchases-and-accept-bounds.md) | purchases are judged by the wrong `accept.*` bound |
+| [splices-12](splices-12-failed-bump-dooms-the-settlement.md) | after a failed bump, one double spend has the settlement abandoned |
+| [splices-13](splices-13-withdrawal-takes-a-splices-coin.md) | a withdrawal takes the only coin that can fund a queued splice-in |
 | [splices-2](splices-2-beaten-candidate-never-dies.md) | a beaten candidate never dies at the hub |
 | [splices-3](splices-3-failover-drops-the-waiting-members.md) | a failover while one sleeper is awaited drops every member that is awake |
 | [splices-4](splices-4-replacement-is-never-published.md) | a replacement is reported and never published |
@@ -666,12 +783,7 @@ Some earlier bugs have some of those names too. Those that are open are in [the 
 | [splices-7](splices-7-one-request-blocks-the-other.md) | one end's hindered request blocks the other's |
 | [splices-8](splices-8-mined-splice-in-is-kept-twice.md) | a mined splice-in is kept back from the wallet a second time |
 | [splices-9](splices-9-bump-ignores-its-fee-limit.md) | `BumpSplice` ignores `fee_limit_sat` at the end that has no request |
-| [splices-10](splices-10-refund-ignores-the-budget.md) | the spend that ends an abandoned settlement ignores the budget |
-| [splices-11](splices-11-purchases-and-accept-bounds.md) | purchases are judged by the wrong `accept.*` bound |
-| [splices-12](splices-12-failed-bump-dooms-the-settlement.md) | after a failed bump, one double spend has the settlement abandoned |
-| [splices-13](splices-13-withdrawal-takes-a-splices-coin.md) | a withdrawal takes the only coin that can fund a queued splice-in |
 | [stale-1](stale-1-a-younger-channel-with-another-implementation.md) | a restored node could not spend HTLCs without a spliced peer's help |
-| [stale-1 to stale-4](../recovery.md#what-is-left) | what a node still loses or repeats after a restore that it knows of |
 | [stale-3, suspects-18, steward-2 to steward-5](stale-3-a-retry-after-a-restore-pays-twice.md) | a restored node forgot what its wallet had paid |
 | [stale-5](stale-5-one-simulated-claim-paid-too-much.md) | one simulated claim paid too much |
 | [steward-1](steward-1-a-push-had-no-receipt.md) | a restored hub paid a push, and refunded its payer |
@@ -697,20 +809,17 @@ Some earlier bugs have some of those names too. Those that are open are in [the 
 | [surge-2](surge-2-full-links-between-machines.md) | a follower behind a full link copies its group over it |
 | [survey-1](survey-1-a-clock-jump-ends-the-patience.md) | a jump of the clock ends an overridden group's wait for the others |
 | [suspects-1](suspects-1-a-splice-out-takes-the-bond.md) | a splice-out took a peer's bond |
-| [suspects-2, claims-7](suspects-2-invented-preimages.md) | strangers' lists of invented preimages stall a hub |
-| [suspects-5](suspects-5-a-fruitless-override.md) | an override on one machine alone outlasted a restart |
-| [suspects-6 and suspects-26](suspects-6-a-debt-ends-too-soon.md) | a debt ended at one confirmation, and woke nobody |
-| [suspects-9](suspects-9-a-split-passes-the-limit-on-strangers.md) | a split lets strangers pass their limit |
 | [suspects-13](suspects-13-payments-that-wait-pass-a-limit.md) | a token passes its daily limit with payments that wait |
 | [suspects-15](suspects-15-a-swap-in-joins-an-unpaid-channel.md) | a swap-in joined a channel that the hub was going to close |
 | [suspects-16](suspects-16-a-replacement-frees-a-splices-money.md) | a replacement freed the money of the hub's splice-in |
 | [suspects-17](suspects-17-a-void-offer-keeps-the-wallets-money.md) | a stranger tied up the hub's wallet for nothing |
+| [suspects-2, claims-7](suspects-2-invented-preimages.md) | strangers' lists of invented preimages stall a hub |
 | [suspects-21, access-7, suspects-31, fringe-8](suspects-21-a-strangers-text-is-read-as-a-flag.md) | the command line trusts the text that it is given |
-| [scale-1, scale-2, scale-3](scale-1-one-machines-fault-spreads.md) | one machine's flipped bit or panic spread to the hub |
-| [seeds-11](seeds-11-a-phone-with-a-utxo-closes-early.md) | a phone that has a UTXO closes early, as if it had none |
-| [seeds-165](seeds-165-three-seeds-of-one-commit.md) | a bump was never answered, and two checks of the simulator were wrong |
 | [suspects-22, unlisted-32](suspects-22-a-trial-copy-takes-a-machines-link.md) | a trial copy took a machine's link, and a new group could not spare a disk |
 | [suspects-28](suspects-28-a-slow-clock-has-a-record-pruned.md) | a slow clock has a new audit record pruned |
+| [suspects-5](suspects-5-a-fruitless-override.md) | an override on one machine alone outlasted a restart |
+| [suspects-6 and suspects-26](suspects-6-a-debt-ends-too-soon.md) | a debt ended at one confirmation, and woke nobody |
+| [suspects-9](suspects-9-a-split-passes-the-limit-on-strangers.md) | a split lets strangers pass their limit |
 | [tailer-1](tailer-1-a-restored-hub-takes-back-what-an-old-phone-has-settled.md) | a restored hub collects a forward, and also takes it back from a phone that runs c30e0fd |
 | [tally-1](tally-1-a-backup-from-before-the-upgrade.md) | a cluster restored from a backup made before the upgrade publishes a revoked commitment |
 | [tally-1](tally-1-a-member-recalls-from-a-slow-settlement.md) | a member spent its coin back from a settlement that was only slow, and past its fee limit |
@@ -719,28 +828,34 @@ Some earlier bugs have some of those names too. Those that are open are in [the 
 | [tally-3](tally-3-a-cluster-never-finds-a-younger-channel.md) | after an override or a restore, a cluster never sweeps a channel that is younger than its records |
 | [tally-3](tally-3-an-upgraded-phone-distrusts-its-bought-channel.md) | a phone that was upgraded while its bought channel was unconfirmed refused ordinary payments |
 | [tanner-3](tanner-3-holes-in-the-guard-against-repeats.md) | a restored hub pays a retried withdrawal twice if the first is in an unread block |
+| [tapes-1](tapes-1-one-dead-node-in-the-network-makes-offers-unpayable.md) | one dead node in the network makes offers unpayable, while invoices go round it |
+| [tapes-2](tapes-2-a-phones-first-htlc-for-any-offer-beyond-its.md) | a phone's first HTLC for any offer beyond its hub is always refused, so the payment does not go on if the app closes |
+| [tapes-3](tapes-3-a-phone-with-two-hubs-gets-the-final-no.md) | a phone with two hubs gets the final `no_route` while the hub that it needs is offline |
+| [tapes-4](tapes-4-a-wallet-that-starts-without-its-vault-never-answers.md) | a wallet that starts without its vault never answers the repeat of a call that has succeeded |
+| [tapes-5](tapes-5-a-payment-to-an-offer-at-the-payers-own.md) | a payment to an offer at the payer's own hub falls back to that hub's trampoline, and costs nine times as much |
+| [tclus-1](tclus-1-new-disks-lack-the-history.md) | replacing every disk in turn erased the history of forwards |
 | [tcluster](tcluster-keys-and-repairs.md) | keys after a fault, and repairs that wait for each other |
 | [thatcher-1](thatcher-1-a-key-from-before-the-proof-pays-twice.md) | a key that is retried before a restore is proved pays twice |
 | [thub-1](thub-1-a-proof-that-the-hub-had-lost.md) | a payer got a proof that the hub then lost |
 | [thub-2](thub-2-a-full-disk-erases-the-history.md) | a brief full disk erases the history of forwards |
 | [thub-3](thub-3-an-htlc-that-comes-back-still-counts-as-delivered.md) | an HTLC that came back after its preimage still counted as delivered |
-| [timeline-1](timeline-1-a-repayment-was-counted-twice.md) | the history counts a payment twice when a new channel delivers it |
-| [tphone-2 to tphone-4](tphone-2-a-light-phone-that-starts-at-once.md) | what came with a light phone that starts at once |
 | [tiller-1](tiller-1-a-burst-across-the-upgrade.md) | payments that are signed at the upgrade stop a channel for good |
 | [tiller-2](tiller-2-a-restored-hub-loses-a-cancelled-forward.md) | a hub on an old disk loses a forward that its payee cancels |
+| [timeline-1](timeline-1-a-repayment-was-counted-twice.md) | the history counts a payment twice when a new channel delivers it |
+| [toffer-1, -5, -6, tclus-2](toffer-1-lesser-finds.md) | lesser finds in the first offers, and in overrides |
+| [toffer-2 and toffer-4](toffer-2-what-a-restored-wallet-forgets.md) | a restored wallet left a repayment out of its history, and took a second payment for an offer's invoice |
+| [toffer-3](toffer-3-a-path-key-that-is-no-point.md) | one HTLC took a routing peer's channel down until it was force-closed |
 | [tolls-1](tolls-1-one-failed-estimate-at-a-wake.md) | one failed estimate at a wake, and a phone pays yesterday's rate again |
 | [tolls-2](tolls-2-splices-and-closes-at-an-old-rate.md) | splices and a peer's closing offer are judged by the rate from before a sleep |
 | [tolls-3](tolls-3-a-settlement-is-skipped.md) | seconds without a chain server drop a period's settlement |
 | [tolls-4](tolls-4-a-resumed-muster-guesses-its-rate.md) | a resumed muster settles at the rate that a node starts with |
 | [tolls-5](tolls-5-a-close-is-listed-twice.md) | `ListTransactions` lists an unmined cooperative close twice |
 | [tolls-6](tolls-6-change-of-a-deposit-that-is-gone.md) | the change of a deposit that is gone counts as money |
+| [tphone-2 to tphone-4](tphone-2-a-light-phone-that-starts-at-once.md) | what came with a light phone that starts at once |
 | [trails-1 to 8](trails-3-more-ways-to-lose-the-mark.md) | what the fixes of backups-1, replicas-4 and replicas-6 had missed |
+| [trefund-1](trefund-1-tiny-htlcs-dilute-a-shared-penalty.md) | a cheat diluted the shared penalty with tiny HTLCs |
 | [turner-1](turner-1-a-note-hides-a-second-restore.md) | a debt note hides the proof of a second restore |
-| [unlisted-3](unlisted-3-a-payee-burns-a-hubs-timeouts.md) | a payee made a hub pay half of its timeouts to the miners |
-| [unlisted-4](unlisted-4-thefts-within-a-quota-count-for-nothing.md) | thefts within a channel's quota count for nothing |
-| [unlisted-5](unlisted-5-losses-that-stay-open.md) | losses to fees, reorgs and servers that stay open |
-| [unlisted-6, unlisted-2](unlisted-6-lost-revocations-punish-nobody.md) | a node cannot punish what was revoked in records that it has lost |
-| [unlisted-8](unlisted-8-a-deep-reorg-of-a-used-splice.md) | after a deep reorg, a channel cannot close on its old funding |
+| [twallet-6](twallet-6-incomplete-payments-fill-the-orders.md) | incomplete payments kept a wallet from buying room |
 | [unlisted-11](unlisted-11-a-node-that-is-off-cannot-claim.md) | a node that is off neither claims nor punishes |
 | [unlisted-13, unlisted-4, unlisted-5, unlisted-9, unlisted-24, unlisted-26, unlisted-35, unlisted-42, manual-5, manual-6](unlisted-13-cures-that-were-worse.md) | cures that were worse than their bugs |
 | [unlisted-14 and manual-9](unlisted-14-the-reserve-does-not-grow.md) | the anchor reserve did not grow with the channels |
@@ -751,22 +866,35 @@ Some earlier bugs have some of those names too. Those that are open are in [the 
 | [unlisted-22](unlisted-22-a-restore-begins-too-late.md) | a restore that begins too late misses older coins |
 | [unlisted-23](unlisted-23-late-payments-in-the-restart-storm.md) | `restart-storm.toml` missed its p99 for payments on splicing channels |
 | [unlisted-24, manual-5](unlisted-24-an-override-revives-a-token.md) | tokens outlast an override, pass their limit by a bump, or see too much |
-| [unlisted-24, manual-5, unlisted-34](unlisted-34-tokens-shared-keys-and-outlasted-revocation.md) | tokens shared keys, outlasted their revocation and read the forwards |
 | [unlisted-25, manual-24](unlisted-25-webhooks-outlast-a-rotation.md) | webhooks outlast a rotation of the admin token |
 | [unlisted-27](unlisted-27-admitted-payments-take-30-s.md) | admitted payments take 30 s on a starved host |
 | [unlisted-28](unlisted-28-a-lost-zone-leaves-no-margin.md) | with a zone lost, each further restart stopped the hub |
+| [unlisted-3](unlisted-3-a-payee-burns-a-hubs-timeouts.md) | a payee made a hub pay half of its timeouts to the miners |
 | [unlisted-30](unlisted-30-a-disconnection-makes-one-large-record.md) | a disconnection rewrites all its channels' HTLCs in one record |
+| [unlisted-31](unlisted-31-a-shard-with-no-leader-claims-no-htlc.md) | a shard with no leader claimed no HTLC |
 | [unlisted-31](unlisted-31-one-faulty-row-stops-every-machine.md) | one row that cannot be decoded stopped every machine in turn |
 | [unlisted-33](unlisted-33-two-clocks-that-differ.md) | with one machine down, two clocks that differ stop invoices |
+| [unlisted-24, manual-5, unlisted-34](unlisted-34-tokens-shared-keys-and-outlasted-revocation.md) | tokens shared keys, outlasted their revocation and read the forwards |
 | [unlisted-36](unlisted-36-statuses-after-an-override.md) | statuses after an override |
-| [unlisted-37](unlisted-37-settlement-numbers-are-used-again.md) | a restored hub used settlement numbers again |
 | [unlisted-37](unlisted-37-a-lost-forward-that-was-dust.md) | a lost forward that was dust had no row |
+| [unlisted-37](unlisted-37-settlement-numbers-are-used-again.md) | a restored hub used settlement numbers again |
 | [unlisted-38](unlisted-38-old-forwards-are-not-copied.md) | the history of forwards lost entries after faults that lost nothing else |
 | [unlisted-39](unlisted-39-an-export-shows-a-false-difference.md) | an export showed a difference that was not there |
+| [unlisted-4](unlisted-4-thefts-within-a-quota-count-for-nothing.md) | thefts within a channel's quota count for nothing |
 | [unlisted-40](unlisted-40-a-rejected-bump-is-mined.md) | a bump that was rejected is mined |
 | [unlisted-41](unlisted-41-core-lightning-loses-payments-in-a-pause.md) | a channel with Core Lightning must carry no payments while it is spliced |
 | [unlisted-46](unlisted-46-a-first-payment-loses-its-room.md) | a first payment loses its room, and a failover doubles a wait |
 | [unlisted-48](unlisted-48-four-anomalies-under-load.md) | four anomalies under load were never traced |
+| [unlisted-5](unlisted-5-losses-that-stay-open.md) | losses to fees, reorgs and servers that stay open |
+| [unlisted-6, unlisted-2](unlisted-6-lost-revocations-punish-nobody.md) | a node cannot punish what was revoked in records that it has lost |
+| [unlisted-8](unlisted-8-a-deep-reorg-of-a-used-splice.md) | after a deep reorg, a channel cannot close on its old funding |
+| [provider-2, unlisted-22](unread-blocks.md) | a balance was complete although blocks that mattered were unread |
+| [network-2, network-3, network-7](unread-scripts.md) | a script that a server had not shown passed for an empty one |
+| [upkeep-1](upkeep-1-a-restore-from-before-the-upgrade.md) | a cluster that is restored from before its upgrade runs at the old format |
+| [upkeep-13](upkeep-13-finalize-stops-the-only-holders-of-the-forwards.md) | `finalize` stopped the only machines that had the history of forwards |
+| [upkeep-2](upkeep-2-a-reload-stops-every-payment-beyond-the-hub.md) | a reload stops every payment beyond the hub |
+| [upkeep-3](upkeep-3-a-queued-payout-passes-the-list.md) | a queued payout passes the list of addresses |
+| [upkeep-4](upkeep-4-a-sweep-passes-its-fee-limit.md) | a sweep pays far more than its fee limit |
 | [usher-1, usher-2, usher-3](usher-1-payments-after-a-restore-from-the-seed.md) | payments after a restore from the seed, and one more rehearsal |
 | [vault-1](vault-1-a-failed-first-start-forgets-the-past.md) | a first start that fails makes a restored node begin at the tip |
 | [vault-2](vault-2-a-cluster-from-init-sweeps-nothing.md) | a cluster that is restored from its directories as `init` made them has every phone close, and sweeps none |
@@ -777,6 +905,13 @@ Some earlier bugs have some of those names too. Those that are open are in [the 
 | [wakes-2](wakes-2-a-sleep-uses-up-the-wait-for-an-estimate.md) | a sleep uses up the wait for an estimate |
 | [wakes-3](wakes-3-a-nap-before-a-payment.md) | a nap before a payment keeps its unbacked invoice from being reversed |
 | [wallet-1](wallet-1-each-branch-pays-for-the-parent.md) | each branch of a stuck transaction's change pays for it again |
+| [wallet-10](wallet-10-blind-beside-a-fallback.md) | a node stays blind beside a sound fallback |
+| [wallet-11](wallet-11-evicted-chain.md) | a chain of two that the mempool dropped never gets back in |
+| [wallet-12](wallet-12-first-channel-too-small.md) | in a dear market a first channel cannot carry its own payment |
+| [wallet-13](wallet-13-three-round-trips-a-block.md) | a phone that has missed 250 blocks takes 88 s to come online |
+| [wallet-14](wallet-14-bump-replaces-another-withdrawal.md) | `bump` of one withdrawal replaces another, and keys then answer wrongly |
+| [wallet-15](wallet-15-reorg-leaves-too-long-a-chain.md) | a reorg leaves a chain that is too long to bump |
+| [wallet-16](wallet-16-smaller-ones.md) | `NewAddress` repeats, `withdraw all` keeps no reserve, and two delays of first payments |
 | [wallet-2](wallet-2-server-on-another-network.md) | a chain server that returns on another network is followed |
 | [wallet-3](wallet-3-peers-commitments-hold-every-coin.md) | peers' commitments that wait in the mempool hold every coin |
 | [wallet-4](wallet-4-middling-change-is-never-bumped.md) | change of 125,001 to 250,000 sat counts as none |
@@ -785,13 +920,12 @@ Some earlier bugs have some of those names too. Those that are open are in [the 
 | [wallet-7](wallet-7-each-sale-takes-a-coin.md) | each sale of capacity takes a whole coin |
 | [wallet-8](wallet-8-two-payers-of-one-first-invoice.md) | two payers of one first invoice leave a paid channel "unpaid" |
 | [wallet-9](wallet-9-capacity-sold-on-an-unpaid-channel.md) | the hub sells capacity on an unpaid channel, carries nothing over it and closes it |
-| [wallet-10](wallet-10-blind-beside-a-fallback.md) | a node stays blind beside a sound fallback |
-| [wallet-11](wallet-11-evicted-chain.md) | a chain of two that the mempool dropped never gets back in |
-| [wallet-12](wallet-12-first-channel-too-small.md) | in a dear market a first channel cannot carry its own payment |
-| [wallet-13](wallet-13-three-round-trips-a-block.md) | a phone that has missed 250 blocks takes 88 s to come online |
-| [wallet-14](wallet-14-bump-replaces-another-withdrawal.md) | `bump` of one withdrawal replaces another, and keys then answer wrongly |
-| [wallet-15](wallet-15-reorg-leaves-too-long-a-chain.md) | a reorg leaves a chain that is too long to bump |
-| [wallet-16](wallet-16-smaller-ones.md) | `NewAddress` repeats, `withdraw all` keeps no reserve, and two delays of first payments |
+| [warder-1](warder-1-a-restored-tower-goes-unnoticed.md) | a phone that runs while its tower is restored stops without giving it its secrets |
+| [warder-2](warder-2-a-restored-directory-runs-without-its-data.md) | a restored directory that was damaged before its first start ran without its data |
+| [warder-3](warder-3-the-manuals-way-to-give-an-added-machine-new.md) | the manual's way to give an added machine new addresses stops every founder |
+| [warder-4](warder-4-after-the-hubs-force-close-forwards-lists-a-finished.md) | after the hub's force-close, `forwards` lists a finished payment as in flight for hundreds of blocks |
+| [warder-5](warder-5-a-run-ends-beside-a-restored-vault.md) | a run ended in order, and left a restored vault with the old state |
+| [warder-6](warder-6-a-restored-dump-passes-for-sealed.md) | for a second after a dump was restored, old states passed for sealed |
 | [watch-1](watch-1-a-failure-ends-a-wait.md) | a passing failure let an app's last wait succeed |
 | [watch-6](watch-6-a-wait-does-not-hear-the-hub.md) | WaitUnneeded did not hear the hub of an opening or of a withheld force-close |
 | [weaver-1](weaver-1-two-payers-of-a-first-invoice-both-fail.md) | two payers of an invoice that buys room both fail |
@@ -805,10 +939,3 @@ Some earlier bugs have some of those names too. Those that are open are in [the 
 | [wiles-3](wiles-3-an-early-close-gives-a-false-reason.md) | the early close for a rise comes unannounced, for nothing, and with a false reason |
 | [witness-2](witness-2-a-second-copy-drops-relayed-letters.md) | an override that lost nothing dropped letters during a move |
 | [wright-1 to wright-4](wright-1-what-the-planner-still-gets-wrong.md) | what the planner of coins got wrong |
-| [tclus-1](tclus-1-new-disks-lack-the-history.md) | replacing every disk in turn erased the history of forwards |
-| [toffer-3](toffer-3-a-path-key-that-is-no-point.md) | one HTLC took a routing peer's channel down until it was force-closed |
-| [trefund-1](trefund-1-tiny-htlcs-dilute-a-shared-penalty.md) | a cheat diluted the shared penalty with tiny HTLCs |
-| [logs-1](logs-1-a-lost-offer-is-refunded-too-soon.md) | a hub refunded a lost offer that its payee could still claim |
-| [toffer-2 and toffer-4](toffer-2-what-a-restored-wallet-forgets.md) | a restored wallet left a repayment out of its history, and took a second payment for an offer's invoice |
-| [twallet-6](twallet-6-incomplete-payments-fill-the-orders.md) | incomplete payments kept a wallet from buying room |
-| [toffer-1, -5, -6, tclus-2](toffer-1-lesser-finds.md) | lesser finds in the first offers, and in overrides |

@@ -1,0 +1,84 @@
+"""One dead node in the network makes an offer unpayable, while invoices of the same payee go round it.
+
+A - B - (C or D) - E. C and D are killed in turn, since either may be on the one route that requests take. The control kills neither.
+"""
+import os
+import sys
+
+sys.path.insert(0, os.path.join(os.getcwd(), "..", "shared", "bugs-0.4", "kit"))
+from rig import *
+
+
+def insist(call, *args, seconds=40, **fields):
+    """Repeats a call while it is retryable."""
+    end = time.monotonic() + seconds
+    while True:
+        answer, refusal = attempt(call, *args, **fields)
+        if not refusal:
+            return answer
+        if not refusal.retryable or time.monotonic() > end:
+            raise refusal
+        time.sleep(0.3)
+
+
+def network(lab, pairs, sizes=((8_000_000, 4_000_000),)):
+    """Returns hubs that are each other's routing peers, once each has all the public channels in its graph."""
+    lab.chain = Chain(lab, 5)
+    hubs = [Node(lab, "ABCDEF"[i], hub=True, flags=["--sell-liquidity"]) for i in range(max(map(max, pairs)) + 1)]
+    for hub in hubs:
+        hub.stop()
+    for i, j in pairs:
+        for a, b in (hubs[i], hubs[j]), (hubs[j], hubs[i]):
+            a.edit(r"\Z", f'\n[[named_peer]]\nid = "{b.id}"\naddresses = {json.dumps(b.doors())}\nrouting = true\n')
+    for hub in hubs:
+        hub.start()
+        lab.chain.pay([(script_of(hub.address()), 30_000_000) for _ in range(12)])
+    lab.chain.mine(3)
+    for hub in hubs:
+        hub.synced()
+    for i, j in pairs:
+        wanted = [{"node_id": hubs[j].id, "capacity_sat": capacity, "push_msat": push * 1000} for capacity, push in sizes]
+        txid = insist(hubs[i].call, "OpenChannels", idempotency_key=key(), channels=wanted)["txid"]
+        must("the funding", lambda: txid in lab.chain.mempool())
+    lab.chain.mine(7)
+
+    def knows(hub):
+        graph = hub.call("ListGraphChannels")["channels"]
+        return len(graph) == len(pairs) * len(sizes) and all(e.get("policy") for c in graph for e in c["ends"])
+
+    for hub in hubs:
+        must("the graph", lambda: knows(hub), 60)
+    return hubs
+
+
+def wallet(lab, name, hub, *sizes):
+    """A phone with a policy for receiving, and a channel for each (capacity, its own balance)."""
+    phone = Node(lab, name)
+    phone.connect(hub)
+    must("the hub to see the phone", lambda: any(p["node_id"] == phone.id and p["connected"] for p in hub.call("ListPeers")["peers"]))
+    for size in sizes:
+        lab.open(hub, phone, *size)
+    phone.call("SetReceiving", policy={"fee_limit_msat": 20_000_000, "trust_unconfirmed": True, "node_id": hub.id})
+    return phone
+
+
+def scene(lab):
+    A, B, C, D, E = network(lab, [(0, 1), (1, 2), (1, 3), (2, 4), (3, 4)])
+    payer, payee = wallet(lab, "payer", A, (2_000_000, 1_000_000)), wallet(lab, "payee", E, (2_000_000, 1_000_000))
+    offer = insist(payee.call, "CreateOffer", idempotency_key=key(), amount_msat=1_000_000, description="tea")["offer"]["text"]
+    insist(payer.call, "PayOffer", 60, idempotency_key=key(), offer=offer, seconds=70)
+    for middle in C, D:
+        if not CONTROL:
+            middle.kill()
+        time.sleep(1)
+        insist(payer.pay, payee.invoice(1000), idempotency_key=key())
+        refusal = attempt(insist, payer.call, "PayOffer", 60, idempotency_key=key(), offer=offer, seconds=45)[1]
+        if refusal:
+            yield f"with {middle.name} down an invoice of the payee was paid, but its offer failed at each try for a minute: {refusal}"
+            return
+        if not CONTROL:
+            middle.start()
+            must("its channels", lambda: all(c["online"] for c in middle.channels()))
+
+
+run(scene, "the offer was paid whichever node was down")
