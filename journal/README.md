@@ -22,4 +22,4 @@ The work between 0.5.0 (fe792340) and 08fd08e5 is one commit in this repository.
 | Wallets' apps | [One history](one-history.md), [the library's size](library-size.md) |
 | Layout | [One folder for each layer](layers.md), [splitting the switch](splitting-the-switch.md) |
 | Accounts and fees | [One ledger](ledger.md), [raising a fee](fee-bumps.md) |
-| Checks of the checks | [CI side by side](ci.md), [Can the tests fail?](breaking-it.md), [flaky tests](flaky-tests.md), [reviews of changed tests](test-changes.md), [the scripts of earlier bugs](bug-scripts.md), [amendments to those scripts](amendments) |
+| Checks of the checks | [CI side by side](ci.md), [Can the tests fail?](breaking-it.md), [flaky tests](flaky-tests.md), [reviews of changed tests](test-changes.md), [the scripts of earlier bugs](bug-scripts.md), [amendments to those scripts](amendments), [the tests that changed after 0.6.0](test-changes-0.7.md) |

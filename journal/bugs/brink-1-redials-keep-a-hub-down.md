@@ -8,14 +8,16 @@
 
 **Fix.** A machine measures the loss on its links to the others. While that shows a full network, it keeps its leads, ignores most SYNs, tells its peers to ping less, and lets links come before payments. [The design](../a-full-network.md) has each step's figures.
 
-Each row is one run. The script looks every 5 s, and wants 10 s of goodput.
+Each figure is one run. The script looks every 5 s, and wants 10 s of goodput.
 
 | Scene | Peers | It serves all its peers again after |
 | --- | --- | --- |
-| A frozen survivor | 0.6.0 | 20 s, which is the script's first look |
+| A frozen survivor | 0.6.0, and new | 20 s, which is the script's first look |
 | A power cut | 0.6.0 | 55 s |
-| A power cut | New | 50 s |
-| A frozen survivor, after the loss of a zone and a machine | 0.6.0 | 55 s |
+| A power cut | New | 50 and 45 s |
+| A frozen survivor, after the loss of a zone and a machine | 0.6.0, and new | 55 and 60 s |
+
+The first version also made the alert for a blocked group wait until such a leader had stepped down. `TestAHubWithOneMachineDeadOutlivesRestarts` caught that.
 
 **Still open.** With the cards 80% used, the crowd takes about 75 s to come in. `TestOpenBugACrowdIsInWithinAMinuteThoughItsSYNsTakeMostOfTheNetwork` plays that card on a crude model, in which the crowd never gets in.
 Whether this loop was also the collapse of the three zones has not been checked at full size.
