@@ -7,7 +7,7 @@ The work between 0.5.0 (fe792340) and 08fd08e5 is one commit in this repository.
 
 | Topic | Files |
 | --- | --- |
-| Start here | [What we measure](main-job.md), [the baseline commit](baseline.md), [what found the bugs](what-found-the-bugs.md), [what the fixes cost](cost-of-the-fixes.md), [comparing releases](release-comparisons.md), [checking 0.6.0](release-0.6.md), [earlier figures](earlier-figures.md) |
+| Start here | [What we measure](main-job.md), [the baseline commit](baseline.md), [what found the bugs](what-found-the-bugs.md), [what the fixes cost](cost-of-the-fixes.md) and [those of 0.6.0's bugs](cost-of-the-fixes-0.7.md), [comparing releases](release-comparisons.md), [checking 0.6.0](release-0.6.md), [earlier figures](earlier-figures.md) |
 | Bugs | [One file for each](bugs/README.md), [reading every method](reading-every-method.md), [the brief's promises](promises.md) |
 | Protocol | [Settlements](settlement-protocol.md), [a channel's state](channel-state.md), [forwarding](forwarding.md), [a change of fees](policy-changes.md), [public channels](public-channels.md), [gossip](gossip.md), [blinded forwards and issuing offers](issuing-offers.md), [the route search](route-search.md), [the chain and the wallet](chain.md), [closing](onchain.md), [caveats that were wrong answers](caveats.md), [paying anyone](trampoline.md), [paying offers](paying-offers.md) |
 | Money on chain | [Agreeing after a close](agreeing.md), [a phone with no coin](no-coin.md), [only the seed](only-the-seed.md), [seeing the chain](seeing-the-chain.md), [signet and mainnet](networks.md), [deadlines after a gap](deadlines-after-a-gap.md), [nonces](nonces.md), [the wallet's coins](coins.md), [the coin of a claim that was given up](coins-of-given-up-claims.md), [recalling coins from pinned closes](recalling-coins.md), [spending scarce coins](scarce-coins.md), [planning a phone's coins](planning-coins.md), [covering strangers' closes](covering-closes.md), [when one shard goes back](one-shard-goes-back.md), [the claim window](claim-window.md), [one limit for strangers](stranger-limit.md), [one model of fee risk](fee-risk.md), [bidding on credit](bidding-on-credit.md), [what a funding proves](what-a-funding-proves.md), [bounding strays](bounding-strays.md), [limits on bumps](limits-on-bumps.md) |
