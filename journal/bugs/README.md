@@ -87,8 +87,10 @@ Some earlier bugs have some of those names too. Those that are open are in [the 
 | [backups-9](backups-9-a-second-restore-misses-deposits.md) | a wallet that had been restored from its seed missed deposits after a second restore |
 | [ballot-1](ballot-1-a-bad-block-leaves-rows-out-of-a-copy.md) | a bad block left rows out of a new replica's copy |
 | [ballot-2](ballot-2-a-repair-that-has-waited-never-ends.md) | a repair that had waited about two hours never ended |
+| [ballot-3](ballot-3-reads-use-up-the-ballast.md) | reads use up the ballast |
 | [ballot-4](ballot-4-a-bad-sector-stops-a-machine-at-every-start.md) | a bad sector stopped a machine at every start |
 | [ballot-5](ballot-5-a-damaged-replica-keeps-a-returning-one-out.md) | a damaged replica kept a returning one out, and the hub stayed stopped |
+| [ballot-6](ballot-6-a-machine-with-2-gb-free-never-settles.md) | a machine with 2 GB free never settles |
 | [batch-1](batch-1-one-claim-voids-all-timeouts.md) | a payee holds up all timeouts by claiming one HTLC in each block |
 | [batch-2](batch-2-a-short-coin-claims-nothing.md) | a coin that is a little short for a batch of claims pays for none |
 | [beacon-1](beacon-1-a-liar-that-speaks-first.md) | a lying server that speaks first set a light phone's bids |
@@ -96,8 +98,14 @@ Some earlier bugs have some of those names too. Those that are open are in [the 
 | [bidder-1](bidder-1-a-high-liar-empties-the-coin.md) | a high liar had a commitment's child burn the coin that its claim needed |
 | [birth-1](birth-1-a-new-hub-says-it-has-lost-settlements.md) | a new hub said that it had lost settlements |
 | [bolts-1](bolts-1-a-restored-payer-pays-an-offer-twice.md) | a restored payer paid an offer twice |
+| [bolts-10](bolts-10-a-web-request-every-four-seconds-keeps-a-phone-awake.md) | a web request every four seconds keeps a phone awake |
+| [bolts-18](bolts-18-an-addresss-invoice-is-cancelled-after-a-minute.md) | an address's invoice is cancelled after a minute |
 | [bolts-3](bolts-3-a-probe-funds-a-channel.md) | a probe still makes the hub fund a channel |
+| [bolts-4](bolts-4-a-stranger-learns-whose-offer-it-is.md) | a stranger learns whose offer it is |
+| [bolts-5](bolts-5-three-requests-a-second-stop-a-wallets-offers.md) | three requests a second stop a wallet's offers |
 | [bolts-7](bolts-7-tokens-share-the-keys-of-offers.md) | tokens shared the keys of offers |
+| [bolts-8](bolts-8-a-stranger-makes-a-phone-upload-a-gigabyte-an-hour.md) | a stranger makes a phone upload a gigabyte an hour |
+| [bolts-9](bolts-9-strangers-fill-a-phones-link.md) | strangers fill a phone's link |
 | [books-1](books-1-a-doubted-first-payment-is-not-booked.md) | a first payment that went by a lost channel is not booked |
 | [bridges-1](bridges-1-a-cut-under-core-lightnings-floor.md) | in a full mempool, a channel that the hub opens to Core Lightning is dead at once |
 | [bridges-2](bridges-2-a-cut-rides-on-a-payment.md) | a small cut of the fee stops a channel with Core Lightning, with a payment in flight |
@@ -105,6 +113,7 @@ Some earlier bugs have some of those names too. Those that are open are in [the 
 | [bridges-4](bridges-4-a-cheap-splice-keeps-the-channel-offline.md) | a splice under Core Lightning's mempool minimum takes the channel offline for 90 s |
 | [brink-1](brink-1-redials-keep-a-hub-down.md) | after a fault of 2 s, the peers' redials keep a hub down for good |
 | [brink-2](brink-2-a-stopped-group-stays-in-memory.md) | a stopped group stays in memory until the next block |
+| [brink-3](brink-3-payers-are-sent-away-for-longer-than-an-overload-lasts.md) | payers are sent away for longer than an overload lasts |
 | [brute-1 to brute-5, warden-2](brute-1-payments-that-can-be-routed-fail.md) | payments that can be routed within their fee limit fail for good |
 | [bursar-1 to bursar-3](bursar-1-a-doubtful-offer-was-booked-as-a-part.md) | a restored hub booked its guesses |
 | [bursar-4](bursar-4-an-unsigned-forward-wakes-nobody.md) | a forward that is unsigned when its payee leaves wakes nobody |
@@ -319,6 +328,7 @@ Some earlier bugs have some of those names too. Those that are open are in [the 
 | [history-1](history-1-a-peer-that-will-not-splice.md) | a peer that will not splice grows its penalty history without limit |
 | [hooper-1](hooper-1-the-planner-was-too-eager.md) | the planner took coins, capped bids and held claims back too readily |
 | [hops-1](hops-1-a-stale-block-kills-a-live-settlement.md) | a stale block makes a hub disown a live settlement |
+| [hops-6](hops-6-one-peer-fills-every-other-members-candidates.md) | one peer fills every other member's candidates |
 | [hunches-3](hunches-3-a-restored-light-phone-repeats-addresses.md) | a restored light phone repeated addresses |
 | [report-5, provider-7](ignored-arguments.md) | calls ignored an argument, or blamed the wrong one |
 | [interop](interop-lnds-node-key.md) | A test with lnd fails now and then with `no_route` |
@@ -368,8 +378,16 @@ Some earlier bugs have some of those names too. Those that are open are in [the 
 | [lantern-1](lantern-1-strangers-claims-stall-a-restored-hub.md) | strangers' claims stall a restored hub at every block |
 | [lantern-2, lantern-3](lantern-2-one-claim-collects-from-two-payers.md) | one claim collects from two payers, or books two losses |
 | [lantern-4](lantern-4-the-upgrade-excuses-any-burst.md) | the upgrade excuses a burst of any size |
+| [latch-1](latch-1-strangers-that-read-no-answer-fill-a-vault.md) | strangers that read no answer fill a vault |
 | [latch-10](latch-10-a-space-in-a-revocation.md) | a space in `--revoke` left a name in force |
+| [latch-2](latch-2-one-wallet-takes-a-fronts-database-connections.md) | one wallet takes a front's database connections |
+| [latch-3](latch-3-one-wallet-stops-the-others-long-writes.md) | one wallet stops the others' long writes |
+| [latch-4](latch-4-strangers-short-frames-fill-the-towers-memory.md) | strangers' short frames fill the tower's memory |
 | [latch-5](latch-5-the-address-server-is-given-the-hubs-secrets.md) | the manual puts the hub's secrets on the public address server |
+| [latch-6](latch-6-one-user-drowns-the-towers-events.md) | one user drowns the tower's events |
+| [latch-7](latch-7-silent-callers-fill-the-address-server.md) | silent callers fill the address server |
+| [latch-8](latch-8-requests-for-one-address-refuse-the-payers-of-others.md) | requests for one address refuse the payers of others |
+| [latch-9](latch-9-marks-pass-a-wallets-quota-and-rate.md) | marks pass a wallet's quota and rate |
 | [lead](lead-a-burst-freezes-lnds-balance.md) | A burst of payments from lnd leaves it a bond that only a close frees |
 | [lead](lead-a-hanging-estimate.md) | a server that hangs on its fee estimate alone holds up every block |
 | [lead](lead-a-hangup-ends-a-node-unsaid.md) | a hangup ends a node with no line in its log |
@@ -472,6 +490,7 @@ Some earlier bugs have some of those names too. Those that are open are in [the 
 | [oath-6](oath-6-a-withdrawal-passes-for-a-close.md) | a stranger takes a withdrawal out of the export |
 | [oath-7](oath-7-a-hub-writes-any-sum.md) | a hub writes any sum into a wallet's books |
 | [oath-8](oath-8-unfunded-channels-use-up-the-towers-token.md) | zero-conf channels that are never funded have no bound, and use up the tower's token |
+| [oath-9](oath-9-a-strangers-standing-orders-are-written-with-no-price.md) | a stranger's standing orders are written with no price |
 | [olddisk-1](olddisk-1-a-given-up-output-leaves-its-payment-pending.md) | a payment of about 580 sat stays pending for ever |
 | [open-restore, vault-trust](open-restore-and-vault-trust.md) | a phone that is lost during a payment, and a vault that is silent or lies |
 | [operator-1](operator-1-add-beside-a-low-disk.md) | with one disk low, `cluster add` makes the hub refuse every payment |
@@ -684,8 +703,10 @@ Some earlier bugs have some of those names too. Those that are open are in [the 
 | [sealed-4](sealed-4-a-vault-stays-down-after-a-failover.md) | the vault stayed down if the primary first lost its standbys |
 | [sealed-5](sealed-5-a-silent-host-with-two-addresses.md) | a silent host with two addresses kept the vault down |
 | [sealed-7](sealed-7-a-phone-in-use-cannot-be-replaced.md) | a phone that was in use could not be replaced |
+| [sealed-9](sealed-9-a-hubs-machines-cut-each-other-off-from-the-vault.md) | a hub's machines cut each other off from the vault |
 | [seam-1](seam-1-a-restore-leaves-an-addresses-invoice-open.md) | a restore left the invoice of a Lightning address open, and it was paid twice |
 | [seam-3](seam-3-a-rotated-token-cannot-find-its-payment.md) | a rotated token was told that its own payment did not exist |
+| [seam-4](seam-4-a-hub-with-a-token-key-sells-capacity-to-anybody.md) | a hub with a token key sells capacity to anybody |
 | [seam-5](seam-5-a-long-key-ends-the-lists.md) | a long key ended the lists of payments and the history |
 | [seam-7](seam-7-any-token-names-a-key-owner-for-an-offer.md) | any token could give `key_owner` with `CreateOffer` |
 | [seam-8](seam-8-the-list-of-offers-waits-for-the-chain.md) | an app's list of offers waited for the chain |
