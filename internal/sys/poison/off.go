@@ -1,0 +1,6 @@
+//go:build !poison
+
+package poison
+
+// Enabled reports whether this build spoils freed memory.
+const Enabled = false
