@@ -86,9 +86,9 @@ func TestThreadsFollowTheLoad(t *testing.T) {
 		}
 	}
 
+	// Steps are shared out by their measured time, so core.TestATurnTakesTheThreadsThatItsCostRepays has the light load for those.
 	submit(4)
 	await()
-	require.EqualValues(t, 1, steps.most.Load())
 	require.EqualValues(t, 1, effects.most.Load())
 	func() {
 		flushing.Lock()

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"runtime"
 	"runtime/debug"
+	"slices"
 	"testing"
 	"time"
 
@@ -95,25 +96,28 @@ func TestStandingPoliciesKeepThePromises(t *testing.T) {
 	playCorners(t, map[string][]string{"policies": {"standing orders that needed no room", "channels bought by policy", "payments spliced in"}})
 }
 
-// playCorners takes the counts that each corner must reach.
+// playCorners takes the counts that each corner must reach. Any change to the node's timing changes what a seed
+// draws, so it plays more seeds while a count is missing. Every seed that it plays must keep the promises.
 func playCorners(t *testing.T, corners map[string][]string) {
-	seeds := uint64(12)
-	if testing.Short() || raceEnabled {
-		seeds = 2
-	}
+	const batch, most = 12, 48
 	for corner, counts := range corners {
-		reached := map[string]int{}
-		RunMany(t.Context(), 1, seeds, runtime.GOMAXPROCS(0), Options{Corner: corner}, func(r Result) {
-			if r.Err != nil {
-				t.Errorf("splicelab sim --corner %s --seed %d --trace: %v", corner, r.Seed, r.Err)
-			}
-			for name, n := range r.Counts {
-				reached[name] += n
-			}
-		})
-		for _, name := range counts {
-			require.True(t, reached[name] > 0 || seeds < 12, "%s: %s", corner, name)
+		missing := slices.Clone(counts)
+		play := func(first, seeds uint64) {
+			RunMany(t.Context(), first, seeds, runtime.GOMAXPROCS(0), Options{Corner: corner}, func(r Result) {
+				if r.Err != nil {
+					t.Errorf("splicelab sim --corner %s --seed %d --trace: %v", corner, r.Seed, r.Err)
+				}
+				missing = slices.DeleteFunc(missing, func(name string) bool { return r.Counts[name] > 0 })
+			})
 		}
+		if testing.Short() || raceEnabled {
+			play(1, 2)
+			continue
+		}
+		for first := uint64(1); first == 1 || first <= most && len(missing) > 0; first += batch {
+			play(first, batch)
+		}
+		require.Empty(t, missing, corner)
 	}
 }
 

@@ -1,12 +1,15 @@
 package core
 
 import (
+	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"harborlane.example/spliced/internal/cluster/store"
+	"harborlane.example/spliced/internal/contract/group"
 )
 
 // waiting returns a cluster's Core whose groups have so many events each, which take so long.
@@ -51,6 +54,23 @@ func TestSharesAreEvenAndWorthAThread(t *testing.T) {
 	require.Equal(t, []int{150}, weights(1, 10))
 	require.Equal(t, []int{50, 50, 50}, weights(8, 50))
 	require.Equal(t, []int{50, 40, 30, 30}, weights(4, 10))
+}
+
+func TestATurnTakesTheThreadsThatItsCostRepays(t *testing.T) {
+	threads := func(each time.Duration, events int) (sent int) {
+		c := waiting(3, each, slices.Repeat([]int{events}, 8)...)
+		c.rand, c.Go = rand.NewChaCha8([32]byte{}), func(func()) { sent++ }
+		for _, r := range c.runnable.drain() {
+			r.id.Index, r.queued = group.Control+1, false
+			r.schedule()
+		}
+		turn, _ := c.nextTurn(c.Threads)
+		c.runTurn(turn, c.Threads)
+		return sent
+	}
+	require.Equal(t, 1, threads(guessedCost, 4))
+	require.Equal(t, 3, threads(guessedCost, 400))
+	require.Equal(t, 3, threads(10*guessedCost, 4), "the host is slow")
 }
 
 // counter counts what a Core hands over.
