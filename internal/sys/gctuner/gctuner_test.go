@@ -18,14 +18,15 @@ func TestOnlyABusyProcessGetsAllItsHeadroom(t *testing.T) {
 }
 
 func TestWhatABurstLeftIsGivenBack(t *testing.T) {
-	require.True(t, oversized(Heap{Live: 100 << 20, Held: 2 << 30}, 100))
-	require.False(t, oversized(Heap{Live: 100 << 20, Held: 2 << 30}, 1500), "it is still allocating")
-	require.False(t, oversized(Heap{Live: 10 << 20, Held: 60 << 20}, 100), "it is not worth a collection")
+	require.True(t, oversized(Heap{Live: 100 << 20, Held: 2 << 30}, 200<<20))
+	require.False(t, oversized(Heap{Live: 100 << 20, Held: 2 << 30}, 1600<<20), "it is still allocating")
+	require.False(t, oversized(Heap{Live: 10 << 20, Held: 60 << 20}, 20<<20), "it is not worth a collection")
 }
 
 func TestABusyProcessKeepsWhatItHolds(t *testing.T) {
-	require.True(t, busy(Heap{Held: 1 << 30}, 200<<20))
-	require.False(t, busy(Heap{Held: 1 << 30}, 20<<20))
+	require.True(t, (&pacer{last: Heap{Held: 1 << 30}, recent: 200 << 20}).busy())
+	require.False(t, (&pacer{last: Heap{Held: 1 << 30}, recent: 20 << 20}).busy())
+	require.True(t, (&pacer{last: Heap{Held: 1 << 30}, recent: 20 << 20, use: 0.7}).busy())
 }
 
 func TestReadSeesWhatIsKept(t *testing.T) {
