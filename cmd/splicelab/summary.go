@@ -26,7 +26,7 @@ func summarise(w io.Writer, r *audit.Result) {
 	if len(r.Refusals) > 0 {
 		fmt.Fprintf(w, "  refusals   %s\n", strings.TrimSuffix(strings.TrimPrefix(fmt.Sprint(r.Refusals), "map["), "]"))
 	}
-	fmt.Fprintf(w, "  in all     %s\n", describe(r.Outcomes))
+	fmt.Fprintf(w, "  in all     %s; p99 %v with no fault excused\n", describe(r.Outcomes), r.P99Unexcused)
 	listSlowPeriods(w, r.SlowPeriods)
 	if r.PeersStalled {
 		fmt.Fprintln(w, "  the peers' workers stalled through most of that, so the delay may be the lab's; the verdict counts it all the same")

@@ -89,5 +89,6 @@ func TestPaymentsInAFaultWindowAndAtTheReturnAreReported(t *testing.T) {
 	require.Equal(t, Outcomes{Payments: 3, Failed: 1, Over1s: 1, Slowest: Millis(sec(2.6))}, o.Window)
 	require.Equal(t, Outcomes{Payments: 2, Failed: 1, Over1s: 1, Over5s: 1, Slowest: Millis(sec(6))}, o.Return)
 	require.Equal(t, Outcomes{Payments: 6, Failed: 1, Over1s: 2, Over5s: 1, Slowest: Millis(sec(6))}, r.Outcomes)
+	require.Equal(t, Millis(workload.Forever), r.P99Unexcused, "the fault's window does not hide the failure")
 	require.Equal(t, Millis(sec(2)), o.Recovery)
 }

@@ -40,7 +40,7 @@ const (
 type tallies struct {
 	inside, outside *tally
 	besideBacklogs  []histogram
-	lags            histogram
+	lags, unexcused histogram
 	dust            int
 }
 
@@ -280,6 +280,9 @@ func (a *auditor) count(t *tallies, pay *workload.Payment, sent *record.Sent, an
 	if pay.At < a.plan.Warmup {
 		return
 	}
+	if !p.waking {
+		t.unexcused.add(latency)
+	}
 	if succeeded && !pay.Reject {
 		own.measured++
 	}
@@ -339,6 +342,7 @@ func (a *auditor) judgeTallies(t *tallies) {
 	for i := range t.besideBacklogs {
 		a.judgeLatency("clear payments just after a backlog", &t.besideBacklogs[i], a.plan.Limits.P99)
 	}
+	r.P99Unexcused = t.unexcused.percentile(99)
 	r.SettledShare = a.judgeShare(t.inside, "payments")
 	a.judgeOutside(t.outside)
 

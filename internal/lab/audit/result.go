@@ -50,6 +50,7 @@ type Result struct {
 	P50Added         Millis           `json:"p50_added_ms"`
 	P99Added         Millis           `json:"p99_added_ms"`
 	P99Admitted      Millis           `json:"p99_admitted_ms"`
+	P99Unexcused     Millis           `json:"p99_unexcused_ms"`
 	LeastPerS        float64          `json:"least_payments_per_s"`
 	P99Lag           Millis           `json:"p99_generator_lag_ms"`
 	MaxLag           Millis           `json:"max_generator_lag_ms"`
