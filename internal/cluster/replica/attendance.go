@@ -24,6 +24,7 @@ type attendance struct {
 	// late is by how much the last round came after its time, and stalled when each machine last stood still.
 	late    time.Duration
 	stalled map[int]time.Time
+	turnout balance.Turnout
 }
 
 // presence is since when a machine has been reachable, or not.

@@ -111,6 +111,9 @@ const clusterWorkers = 3
 // cores counts the machine's Cores, each of which has a worker.
 func (c *Config) cores() int { return int(c.bySize(clusterWorkers, int64(c.Workers))) }
 
+// processors counts those that the machine's threads can keep busy. It may have more threads than that.
+func (c *Config) processors() int { return min(c.Workers, runtime.NumCPU()) }
+
 // bySize picks a default for a cluster's machine or for a single one, which may be a phone.
 func (c *Config) bySize(clustered, single int64) int64 {
 	if c.clustered() {

@@ -85,9 +85,13 @@ func (h *Host) markEmpty(groups []GroupStatus) {
 	if newest == nil {
 		return
 	}
-	owners := newest.Owners()
+	slots := map[group.Index]int{}
+	for r, owner := range newest.Ranges() {
+		slots[owner] += r.Len()
+	}
 	for i, g := range groups {
-		_, owns := slices.BinarySearch(owners, g.ID.Index)
-		groups[i].Empty = !owns && g.ID.Index != group.Control
+		if g.ID.Index != group.Control {
+			groups[i].Slots, groups[i].Empty = slots[g.ID.Index], slots[g.ID.Index] == 0
+		}
 	}
 }

@@ -38,6 +38,8 @@ type gossip struct {
 	height    atomic.Int32
 	estimate  atomic.Int64
 	born      time.Time
+	// awaited is as in a balance.Condition, by the last round.
+	awaited atomic.Int64
 	// serving says that this machine has met a peer or taken a request that changes something, or has heard that another has.
 	serving atomic.Bool
 	// announcing has this machine's own handovers to come, and announced those of all.
@@ -143,6 +145,7 @@ func (h *Host) conditions(machines int) []balance.Condition {
 		health := h.health(machine)
 		all[machine].Verdict, all[machine].Loading = health.Verdict, health.Vitals.Loading
 		all[machine].Busy, all[machine].Use = health.Vitals.Busy, health.Vitals.Use
+		all[machine].Awaited = int(h.gossip.awaited.Load())
 		if machine == h.cfg.Self {
 			all[machine].Crowd = h.crowd()
 		} else if h.reaches(machine) {

@@ -54,6 +54,7 @@ func (h *Host) weigh(members []Member, groups []GroupStatus, seen *attendance) {
 	seen.awaitSteadiness(standings, h.mesh.Stalled)
 	seen.holdBack(standings, h.Unfit)
 	conditions := h.conditions(len(members))
+	h.gossip.awaited.Store(int64(seen.turnout.Observe(conditions)))
 	if balance.Adviser(standings, conditions) != h.cfg.Self {
 		return
 	}

@@ -113,13 +113,16 @@ func TestCallersWaitInABoundedLineAndNotInTheKernel(t *testing.T) {
 		hub.socket()
 	}
 	taken := func() int {
-		open, _ := hub.Sockets()
-		return open
+		hub.mu.Lock()
+		defer hub.mu.Unlock()
+		return hub.held()
 	}
 	// One has the place, one is next, and one waits to join the line.
 	require.Eventually(t, func() bool { return taken() >= linePerHandshake+3 }, time.Minute, time.Millisecond)
 	time.Sleep(moment)
 	require.Equal(t, linePerHandshake+3, taken())
+	open, _ := hub.Sockets()
+	require.Zero(t, open, "callers in line do not make a machine count as full")
 }
 
 func TestSocketsAreBounded(t *testing.T) {

@@ -16,8 +16,8 @@ type guests struct {
 	all      map[net.Conn]*guest
 	bySource map[source]*party
 	census   census
-	// strangers counts their sockets, of which a relay has two.
-	strangers int
+	// relays counts the strangers that have a second socket, to the machine that serves them.
+	relays int
 }
 
 // party is one source's guests, oldest first. Strangers are known to have no channel, and callers are not known yet.
@@ -36,6 +36,8 @@ func newGuests() guests {
 	return guests{all: map[net.Conn]*guest{}, bySource: map[source]*party{}, census: newCensus()}
 }
 
+func (gs *guests) sockets() int { return len(gs.all) + gs.relays }
+
 func (gs *guests) add(socket net.Conn) {
 	g := &guest{socket: socket, source: sourceOf(socket)}
 	if gs.bySource[g.source] == nil {
@@ -50,7 +52,7 @@ func (gs *guests) remove(socket net.Conn) {
 	if g := gs.all[socket]; g != nil {
 		g.among.Remove(g.element)
 		delete(gs.all, socket)
-		gs.strangers -= g.sockets
+		gs.relays -= g.sockets / 2
 		if gs.census.add(g.source, -1); gs.census.count[g.source] == 0 {
 			delete(gs.bySource, g.source)
 		}
@@ -84,7 +86,7 @@ func (m *Manager) noteStanding(socket net.Conn, link *session, stranger bool) (n
 		if g.sockets = 1; link == nil {
 			g.sockets = 2
 		}
-		m.guests.strangers += g.sockets
+		m.guests.relays += g.sockets / 2
 		g.among.Remove(g.element)
 		g.link, g.among = link, &m.guests.bySource[g.source].strangers
 		g.element = g.among.PushBack(g)

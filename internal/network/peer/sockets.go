@@ -10,11 +10,12 @@ import (
 
 var errFull = errors.New("this machine has too many connections")
 
-// Sockets returns how many are open, but for those of strangers, who give way, and from how many on callers are refused.
+// Sockets returns how many are held for good, and from how many on callers are refused. Strangers give way, and callers
+// that no shard has vouched for yet may belong to another machine, or have given up.
 func (m *Manager) Sockets() (open, most int) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	return len(m.sockets) - m.guests.strangers, m.cfg.Limits.Sockets
+	return len(m.sockets) - m.guests.sockets(), m.cfg.Limits.Sockets
 }
 
 // accept takes charge of a caller's socket, or closes it if the Manager is closed, or is full and can make no room.

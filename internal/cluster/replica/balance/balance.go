@@ -51,6 +51,8 @@ type Condition struct {
 	Loading   bool
 	// Shaken is the adviser's own finding, that the machine's peers have just lost their links.
 	Shaken bool
+	// Awaited is its finding too: so many of the hub's peers were connected lately and are not now, so they may be on their way back.
+	Awaited int
 	// Congested is its finding too. A move then only adds to the queues, so the cluster is not evened out.
 	Congested bool
 }
@@ -77,7 +79,11 @@ type machine struct {
 	// replicas counts moves under way as done.
 	replicas, arrivals int
 	leads, load        int
-	shards             int // among its leads
+	shards, slots      int // among its leads
+	// strays counts the shards that it leads for other homes, and away those of its own that others lead.
+	strays, away int
+	// expected is the connections that its leads will bring it.
+	expected int
 	// gained counts the leads that it has been wished in this round.
 	gained int
 	// catchingUp says that some group's leader finds it behind.
@@ -92,8 +98,10 @@ type planner struct {
 	// groups has those that can still take a wish in this round.
 	groups []core.Status
 	wishes []core.Wish
-	// perShard is the connections that go with a shard's lead. A hash spreads peers evenly.
-	perShard int
+	// perSlot is the connections that go with each slot of a shard. A hash spreads peers evenly over those.
+	perSlot float64
+	// homely says that the cluster would be even with every lead at home.
+	homely bool
 	// batch is how many leads move where one of usualShards would, so that peers move at the same pace
 	// however small the shards are.
 	batch int
@@ -118,6 +126,7 @@ func (p *planner) plan(standings []Standing, groups []core.Status, conditions []
 		p.count(g)
 	}
 	p.countPeers(conditions)
+	p.homely = p.evenAtHome(groups)
 	for _, g := range slices.Clone(p.groups) {
 		p.evacuate(g)
 	}
@@ -142,7 +151,7 @@ func (p *planner) plan(standings []Standing, groups []core.Status, conditions []
 			}
 		}
 	}
-	if len(p.wishes) == 0 && len(p.groups) == len(groups) && !p.makeRoom() && !congested {
+	if len(p.wishes) == 0 && len(p.groups) == len(groups) && !p.makeRoom() && !congested && !p.sendHome() {
 		p.spreadHeirs()
 	}
 	return p.wishes
@@ -164,16 +173,36 @@ func (p *planner) count(g core.Status) {
 			p.machines[behind].catchingUp = p.machines[behind].catchingUp || g.Membership.Voters.Has(behind)
 		}
 	}
-	p.machines[g.Leader].leads += oneIf(!g.Empty)
-	p.machines[g.Leader].load += g.Load
-	if !pinned(g) && !g.Empty {
-		p.machines[g.Leader].shards++
-	}
+	p.seat(g, g.Leader, 1)
 	if !g.Membership.Moving() {
 		p.groups = append(p.groups, g)
 	} else if !g.Membership.Joint && !p.machines[g.Membership.In].Present() {
 		p.wish(g, core.Wish{Kind: core.CancelMove, From: g.Membership.Out, To: g.Membership.In})
 	}
+}
+
+// seat counts a group as led by a machine, or with a sign of -1 takes that back.
+func (p *planner) seat(g core.Status, leader, sign int) {
+	p.machines[leader].lead(g, sign)
+	if slots(g) > 0 && leader != g.Home && g.Membership.Voters.Has(g.Home) {
+		p.machines[leader].strays += sign
+		p.machines[g.Home].away += sign
+	}
+}
+
+func (m *machine) lead(g core.Status, sign int) {
+	m.leads += sign * oneIf(!g.Empty)
+	m.shards += sign * oneIf(slots(g) > 0)
+	m.slots += sign * slots(g)
+	m.load += sign * g.Load
+}
+
+// slots takes all shards for the same size until their map is known.
+func slots(g core.Status) int {
+	if pinned(g) || g.Empty {
+		return 0
+	}
+	return max(g.Slots, 1)
 }
 
 // byLeads lists the machines, those with the most leads first.
@@ -194,21 +223,26 @@ func (p *planner) present() (n int) {
 	return n
 }
 
-// countPeers counts those who have yet to follow their shard as if they had.
+// countPeers counts those who have yet to follow their shard, or to come back, as if they had. Only the
+// connections that a machine really has make it full, since a handover would cut those off.
 func (p *planner) countPeers(conditions []Condition) {
-	var open, shards int
+	var peers, awaited, slots int
 	for i, c := range conditions {
-		open, shards = open+c.Open, shards+p.machines[i].shards
+		peers, awaited, slots = peers+c.Open, max(awaited, c.Awaited), slots+p.machines[i].slots
 	}
-	p.perShard = open / max(shards, 1)
+	p.perSlot = float64(peers+awaited) / float64(max(slots, 1))
 	for i, c := range conditions {
-		c.Open = max(c.Open, p.machines[i].shards*p.perShard)
-		p.machines[i].Condition = c
+		m := &p.machines[i]
+		m.Condition, m.expected = c, max(c.Open, p.peers(m.slots))
 	}
 }
 
-// hasRoom reports whether a machine can lead another shard and not be full.
-func (p *planner) hasRoom(m machine) bool { return !Crowd{m.Open + p.perShard, m.Most}.Full() }
+func (p *planner) peers(slots int) int { return int(p.perSlot * float64(slots)) }
+
+// hasRoom reports whether a machine can lead another group and not be full.
+func (p *planner) hasRoom(m machine, g core.Status) bool {
+	return !Crowd{m.expected + p.peers(slots(g)), m.Most}.Full()
+}
 
 func (p *planner) wish(g core.Status, w core.Wish) {
 	w.Group, w.Epoch = g.ID, g.Membership.Epoch

@@ -38,8 +38,9 @@ type Status struct {
 	// leader's last word.
 	Behind []int
 	Load   int
-	// Empty is set by the Host, for a shard that has no slots.
+	// Empty is set by the Host, for a shard that has no slots. Slots is how many a shard has, or zero if that is not known.
 	Empty bool
+	Slots int
 	// Damaged says that this machine's rows of the group cannot be trusted, and have yet to be discarded and cut out.
 	Damaged bool
 	// LacksHistory says that the replica has yet to backfill its penalty history, and so neither leads nor punishes.
