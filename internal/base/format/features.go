@@ -69,6 +69,8 @@ const (
 	BoundedStrays Feature = 10
 	// NamedCloseFees is the class risk.NamedFees, with its letters and its two rows.
 	NamedCloseFees Feature = 10
+	// LastingAbsences stores since when the wallet's look-ups have lacked an input. Before that the wallet gives nothing up on their word.
+	LastingAbsences Feature = 10
 )
 
 // Wallets and sales.

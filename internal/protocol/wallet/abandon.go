@@ -8,21 +8,22 @@ import (
 	"harborlane.example/spliced/internal/chain"
 )
 
-// giveUpAfter is two weeks of blocks, a mempool's own limit. From then on the wallet asks whether a transaction's
+// giveUpAfter is two weeks of blocks, a mempool's own limit. By then the wallet has asked whether a transaction's
 // fate was decided where it cannot see: by a funding or a stranger's input, before it was published. One that can still
 // be mined is kept however long it waits, since ours may be the only signed copy.
 const giveUpAfter = 2016
 
-// inputGone is posted when the chain that ends at tip lacks a doubtful input of a published transaction.
-type inputGone struct {
-	p   *published
-	tip int32
+// inputsSought says whether the chain that ends at tip, or a longer one, lacks a doubtful input of a published transaction.
+type inputsSought struct {
+	p    *published
+	gone bool
+	tip  int32
 }
 
 func (w *Wallet) seekHopeless() {
 	env, source := w.env, w.source
 	for _, p := range w.published {
-		old := p.Since != 0 && w.state.Height > p.Since+giveUpAfter
+		old := p.Since != 0 && w.state.Height+chain.FinalDepth-1 > p.Since+giveUpAfter
 		if !old && !p.ownerless() || p.Fate != (chain.Fate{}) {
 			continue
 		}
@@ -36,9 +37,7 @@ func (w *Wallet) seekHopeless() {
 				return
 			}
 			source.Outputs(doubtful, func(outputs []chain.Output) {
-				if slices.ContainsFunc(outputs, chain.Output.Gone) {
-					env.Post(&inputGone{p, source.Tip().Height})
-				}
+				env.Post(&inputsSought{p, slices.ContainsFunc(outputs, chain.Output.Gone), source.Tip().Height})
 			})
 		}
 		if old {
@@ -61,8 +60,15 @@ func (w *Wallet) doubtfulInputs(p *published) (inputs []wire.OutPoint) {
 }
 
 // giveUp leaves the matter to any block that is unread, which may hold the transaction itself.
-func (w *Wallet) giveUp(e *inputGone) {
+// An ownerless one pays nobody, so it goes at the first answer.
+func (w *Wallet) giveUp(e *inputsSought) {
 	if w.state.Height < e.tip || e.p.Fate != (chain.Fate{}) || w.find(e.p.id) != e.p || e.p.ownerless() && !w.MayBegin() {
+		return
+	}
+	if !e.p.ownerless() && e.p.Absence.note(e.gone, e.tip) {
+		w.savePublished(e.p)
+	}
+	if !e.gone || !e.p.ownerless() && !e.p.Absence.final(e.tip) {
 		return
 	}
 	coins := slices.DeleteFunc(w.ownInputs(e.p), func(c Coin) bool { return w.Spent(c) || w.followedElsewhere(c) })

@@ -131,7 +131,7 @@ func (w *Wallet) addCoin(b *chain.Block, o wire.OutPoint) {
 		w.coins[o], c.Owner = c, w.held[o]
 		delete(w.held, o)
 	}
-	c.Height, c.Abandoned = b.Height, false
+	c.Height, c.Abandoned, c.Absence = b.Height, false, 0
 	w.saveCoin(c)
 	w.young = append(w.young, c)
 	branch := w.branch(a.path.Change)

@@ -10,10 +10,12 @@ import (
 // A restored wallet's coin may be all that is left of a channel: its cooperative close. If a reorg takes
 // that out, the wallet doubts for keepDepth, and from then on for as long as the funding is unspent.
 
-// noClose is posted when the chain that ends at tip has no funding that a missed coin's transaction could spend.
-type noClose struct {
+// fundingSought says whether the chain that ends at tip, or a longer one, has a funding that a missed coin's transaction could spend.
+type fundingSought struct {
 	coin *coin
-	tip  int32
+	// gone says that the chain lacks its input, and noClose that it is no close at all.
+	gone, noClose bool
+	tip           int32
 }
 
 // lostAllRecords reports whether the node is known to have had a life before its empty disk.
@@ -41,21 +43,24 @@ func (w *Wallet) seekMissed() {
 	for _, c := range w.coinsWhere(func(c *coin) bool { return c.RestsUntil < w.state.Height-keepDepth && w.missed(c) }) {
 		inputs := w.parentInputs(c)
 		if len(inputs) != 1 {
-			env.Post(&noClose{coin: c})
+			env.Post(&fundingSought{coin: c, noClose: true})
 			continue
 		}
 		source.Outputs(inputs, func(outputs []chain.Output) {
-			if out := outputs[0]; out.Gone() || out.Unspent && !txscript.IsPayToWitnessScriptHash(out.Script) {
-				env.Post(&noClose{c, source.Tip().Height})
-			}
+			out := outputs[0]
+			env.Post(&fundingSought{c, out.Gone(), out.Unspent && !txscript.IsPayToWitnessScriptHash(out.Script), source.Tip().Height})
 		})
 	}
 }
 
 // abandon leaves the matter to any block that is unread, which may hold the close.
-func (w *Wallet) abandon(e *noClose) {
-	if c := e.coin; w.state.Height >= e.tip && w.coins[c.OutPoint] == c && w.missed(c) {
-		c.Abandoned = true
+func (w *Wallet) abandon(e *fundingSought) {
+	c := e.coin
+	if w.state.Height < e.tip || w.coins[c.OutPoint] != c || !w.missed(c) {
+		return
+	}
+	changed := c.Absence.note(e.gone, e.tip)
+	if c.Abandoned = e.noClose || c.Absence.final(e.tip); changed || c.Abandoned {
 		w.saveCoin(c)
 	}
 }

@@ -52,7 +52,7 @@ func TestARestoredWalletDoubtsForAsLongAsItsCloseCanBeMined(t *testing.T) {
 
 	r.chain.Release(funding...)
 	require.NoError(t, r.chain.Force(chaintest.Spend(funding, 90_000)))
-	r.mine(1)
+	r.mine(chain.FinalDepth)
 	r.group.Crash()
 	require.Zero(t, r.view().Doubts)
 }

@@ -31,6 +31,8 @@ type published struct {
 	Own *own `cbor:"8,keyasint,omitempty"`
 	// Undone says that it was final once. The reorg may have taken the wallet's own inputs too.
 	Undone bool `cbor:"9,keyasint,omitzero"`
+	// Absence is that of a doubtful input.
+	Absence absence `cbor:"20,keyasint,omitzero"`
 
 	tx *wire.MsgTx
 	id chainhash.Hash

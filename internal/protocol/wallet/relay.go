@@ -36,9 +36,9 @@ func (w *Wallet) Hear(event any) {
 	switch e := event.(type) {
 	case *relayed:
 		w.hearRelay(e)
-	case *inputGone:
+	case *inputsSought:
 		w.giveUp(e)
-	case *noClose:
+	case *fundingSought:
 		w.abandon(e)
 	case *spendsSeen:
 		w.adopt(e)

@@ -61,7 +61,7 @@ func (w *Wallet) revive(from int32) (changed bool) {
 	}
 	rest := len(w.published)
 	for _, p := range undone {
-		p.Fate, p.Since, p.Undone = chain.Fate{}, w.present(), true
+		p.Fate, p.Since, p.Undone, p.Absence = chain.Fate{}, w.present(), true, 0
 		w.add(p)
 	}
 	w.published = slices.Concat(undone, w.published[:rest])

@@ -57,6 +57,8 @@ type coin struct {
 	Announced bool `cbor:"10,keyasint,omitzero"`
 	// Abandoned says that it has long been undone, and is no longer waited for.
 	Abandoned bool `cbor:"11,keyasint,omitzero"`
+	// Absence is that of any funding which its undone transaction could spend.
+	Absence absence `cbor:"20,keyasint,omitzero"`
 }
 
 func (c *coin) unspent() bool { return c.Height != 0 && c.SpentAt == 0 }
