@@ -115,3 +115,36 @@ func TestANoteOutlastsManyLaterClosesOfItsPeer(t *testing.T) {
 	a.pass(8)
 	require.Equal(t, op.InvoicePaid, a.status())
 }
+
+// An operator who reads that the peer is owed pays it by hand.
+func TestAPushThatItsNoteHasHadRepaidIsNoLongerListedAsOwed(t *testing.T) {
+	for _, archived := range []bool{false, true} {
+		a := newArrival(t, rig.Options{}, rig.Options{})
+		a.richPayer()
+		for range 3 {
+			a.payByPolicy(a.phone.Node, tooLarge)
+		}
+		backup, alias := a.hub.Backup(), a.phone.Far.Alias
+		for range 5 {
+			a.Mine(1)
+			a.Advance(time.Second)
+		}
+		results := rig.Sent[*lnwire.ArrivalResult](a.phone.Far.Out)
+		if archived {
+			a.phone.Wire.Cut()
+			a.phone.Call(&op.Close{Channel: a.phone.Alias, Force: true})
+			a.Advance(time.Second)
+			a.hub.RollBack(backup)
+			a.hub.Recover()
+			a.Mine(130)
+		} else {
+			a.restoreHub(backup)
+		}
+		a.showEveryNote(results)
+		require.Equal(t, 3*(tooLarge-openingFee), a.delivered(), archived)
+		listed := rig.Ask[op.Splices](a.hub, &op.ListSplices{Channel: alias}).Splices
+		last := listed[len(listed)-1]
+		require.Equal(t, op.SpliceFailed, last.Status, archived)
+		require.NotContains(t, last.Reason, "is owed")
+	}
+}

@@ -106,9 +106,16 @@ func (s *repayments) channelEnded(e *entry) {
 }
 
 func (s *repayments) owePush(e *entry, push *events.Unpushed) {
-	d := s.pushDebt(e.Peer, push)
-	d.Restored = fromLostState(e)
+	s.enterPush(e.Peer, e.Alias, push, fromLostState(e))
+}
+
+func (s *repayments) enterPush(peer ln.NodeID, alias ln.ShortID, push *events.Unpushed, restored bool) {
+	d := s.paymentDebt(peer, push.Hash, push.Amount.Msat(), push.ForgottenSince)
+	d.Restored = restored
 	s.enter(d)
+	if decided := splicing.DecidePush(s.env, alias, push); decided != nil {
+		s.report(decided)
+	}
 }
 
 // oweKept leaves the debt unpaid if a lost state may have paid it since the timeout was mined.
@@ -116,10 +123,6 @@ func (s *repayments) oweKept(e *entry, kept *events.KeptForward) {
 	d := s.paymentDebt(e.Peer, kept.Hash, kept.Amount, kept.Height)
 	d.Restored = true
 	s.enter(d)
-}
-
-func (s *repayments) pushDebt(peer ln.NodeID, push *events.Unpushed) *debt {
-	return s.paymentDebt(peer, push.Hash, push.Amount.Msat(), push.ForgottenSince)
 }
 
 // paymentDebt takes an unused alias, since a channel may leave several of these.

@@ -55,9 +55,7 @@ func (s *repayments) takeLateNote(peer ln.NodeID, hash ln.Hash, n *lnwire.DebtNo
 	for _, archive := range row.Channels {
 		if push := archive.Redeem(s.shared.Ring, by, hash, n); push != nil {
 			s.env.Put(key, codec.Marshal(row))
-			d := s.pushDebt(peer, push)
-			d.Restored = true // Only a lost state can have sealed the note.
-			s.enter(d)
+			s.enterPush(peer, archive.Alias, push, true) // Only a lost state can have sealed the note.
 			return true
 		}
 	}

@@ -112,6 +112,8 @@ type (
 		lnwire.Push
 		// ForgottenSince is set if only a lost state knew of the debt, and is the height at which that still owed it.
 		ForgottenSince int32
+		// Request is then the number of the push in its channel.
+		Request uint64
 	}
 	// Wake asks for the peer's app to be woken.
 	Wake op.Wake

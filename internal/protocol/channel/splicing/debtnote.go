@@ -107,12 +107,17 @@ type PushArchive struct {
 	Undecided []uint64 `cbor:"6,keyasint,omitempty"`
 	// Stale says that the channel is known to have lost records, so that a note is likelier to come.
 	Stale bool `cbor:"7,keyasint,omitzero"`
+	// Alias finds the rows of the Undecided pushes, if there are any.
+	Alias ln.ShortID `cbor:"8,keyasint,omitzero"`
 }
 
 // Archive takes the txid of the funding that a final close has spent.
 func (sp *Splicer) Archive(spent chainhash.Hash) *PushArchive {
 	a := &PushArchive{Channel: sp.host.On().ID, Funding: sp.host.Funding().OutPoint, LastPush: sp.LastPush, Spent: spent, Undecided: sp.Undecided}
 	a.Stale = sp.host.Condition().Freshness == recovery.Stale && format.Has(format.DebtNotesByFunding)
+	if len(sp.Undecided) > 0 {
+		a.Alias = sp.host.Alias()
+	}
 	for _, f := range sp.Forgotten {
 		if f.HandedOver {
 			a.Shown = append(a.Shown, f.Note.Request)
@@ -140,7 +145,7 @@ func (a *PushArchive) Redeem(ring *keys.Ring, by Bearer, hash ln.Hash, n *lnwire
 }
 
 func unpushed(hash ln.Hash, n *lnwire.DebtNote) *events.Unpushed {
-	return &events.Unpushed{Push: lnwire.Push{Hash: hash, Amount: n.Amount}, ForgottenSince: int32(n.Height)}
+	return &events.Unpushed{Push: lnwire.Push{Hash: hash, Amount: n.Amount}, ForgottenSince: int32(n.Height), Request: n.Request}
 }
 
 // Remember takes a note for which HasForgotten holds.

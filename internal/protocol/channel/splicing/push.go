@@ -7,10 +7,12 @@ import (
 
 	"github.com/btcsuite/btcd/chainhash/v2"
 
+	"harborlane.example/spliced/internal/base/codec"
 	"harborlane.example/spliced/internal/base/format"
 	"harborlane.example/spliced/internal/base/ln"
 	"harborlane.example/spliced/internal/bolt/lnwire"
 	"harborlane.example/spliced/internal/bolt/lsps"
+	"harborlane.example/spliced/internal/contract/group"
 	"harborlane.example/spliced/internal/contract/op"
 	"harborlane.example/spliced/internal/money/recovery"
 	"harborlane.example/spliced/internal/protocol/channel/events"
@@ -53,13 +55,15 @@ func (sp *Splicer) AwaitsLock() bool {
 func (sp *Splicer) Push(push lnwire.Push, amount, feeLimit ln.Sat) {
 	id := sp.host.Serial()
 	r := &request{
-		Splice: op.Splice{Key: fmt.Sprintf("arrival %v-%d", push.Hash, id), Channel: sp.host.Alias(), Amount: amount, FeeLimit: feeLimit, Created: sp.node.Date()},
+		Splice: op.Splice{Key: pushKey(push.Hash, id), Channel: sp.host.Alias(), Amount: amount, FeeLimit: feeLimit, Created: sp.node.Date()},
 		ID:     id, Push: push, FirstFee: lsps.Arrival.Cost(sp.node.Market()), sp: sp,
 	}
 	sp.LastPush, sp.Pushes = id, append(sp.Pushes, r)
 	sp.advancePushes(nil)
 	sp.yieldToPushes()
 }
+
+func pushKey(hash ln.Hash, id uint64) string { return fmt.Sprintf("arrival %v-%d", hash, id) }
 
 // yieldToPushes keeps a push from waiting behind a request that is itself waiting for a settlement or the peer's splice, which may be hours away.
 // That request goes to the back of the queue. A sale or a treasury rule's is cancelled instead, since it will be made again.
@@ -200,6 +204,18 @@ func (r *request) handOverPush(v *op.Splice) {
 	default:
 		r.sp.host.Raise(&events.Unpushed{Push: r.Push})
 	}
+}
+
+// DecidePush ends the doubt about a push whose note has proved that no splice delivered it. Its row must no longer say that
+// the peer is owed, or the operator would pay too. It returns that row, or nil if the backup never had the push.
+func DecidePush(store group.Store, alias ln.ShortID, debt *events.Unpushed) *op.Splice {
+	v := FinishedSplice(store, alias, pushKey(debt.Hash, debt.Request))
+	if v == nil || v.Status != op.SpliceUnknown {
+		return nil
+	}
+	v.Status, v.Reason = op.SpliceFailed, "the channel closed without it, so the hub pays the peer by a new channel; pay nothing by hand unless the log asks for that"
+	store.Put(requestKey(alias, v.Key), codec.Marshal(v))
+	return v
 }
 
 // ShowsPush reports whether the channel's view has a payment's push as pending.
