@@ -10,7 +10,22 @@
 
 **Cost.** Windowed timeouts and named peers' closes now count on the same coins, as they did in 0.6.0.
 
-**What is left.** All named peers share that pool, so payments that are held through one of them can stop the others until the wallet has more (`TestOpenBugPaymentsHeldOnOneNamedPeersChannelStopAnothers`).
-A cap for each peer needs the shards to know the cover, and was not built. The fix of reserve-2 stays, since a refusal can be retried and a lost payment cannot.
-
 **Test.** `TestAStrangersHeldPaymentsLeaveANamedPeerItsCover`.
+
+## Payments that are held through a named peer
+
+All named peers shared that pool, so a stranger who routed payments through one of them, and held those, stopped the others.
+
+**Fix** (`risk/pool.go`). The pool keeps a quota for each named peer: an equal part of half the cover, and at least one close. It lends the rest to anybody. Past that, a grant carries the quota,
+and the shard lets no peer's stake rise above it. A peer that is over its quota asks the pool again, so the quota ends as soon as the pool has room. A hub with one named peer has no quota.
+
+| Option | Why not |
+| --- | --- |
+| One peer may use half, as for strangers | The stranger holds payments through two peers |
+| A peer may use no more than is still free | Each further peer halves what is left, so five of them leave less than one close of the default reserve |
+| Equal shares of the whole cover | A hub with one routing peer and fifty named customers would give that peer a fiftieth |
+
+**Cost.** With several named peers, one can use between a half and three quarters of the cover, and not all. While the pool is that full, each refusal costs a round trip to the control group.
+A wallet with less than two closes for each named peer cannot keep every quota, since half stays open to all. It takes held payments through several peers to fill it.
+
+**Test.** `TestPaymentsHeldOnNamedPeersChannelsStopNoOther` replaces the expected failure, and adds three peers that hold at once.

@@ -260,7 +260,7 @@ func Start(cfg Config) (*Node, error) {
 		CompleteUpgrade: func(final format.Number) { go upgrades.complete(running, final) },
 		AssignWebhooks:  n.webhooks.Assign,
 		MaxMembers:      cfg.MaxMembers, Fees: cfg.Fees, Birth: cmp.Or(cfg.Birth, cfg.FirstHeight), FromSeed: cfg.Birth != 0, AnchorReserve: cfg.AnchorReserve, Allowed: cfg.AllowedScripts,
-		Disk: cfg.Host.Disk(), Pool: pool, Gap: cmp.Or(cfg.WalletGap, gap), Describe: n.describe, Strangers: cfg.Strangers, Clock: time.Now, Glances: cfg.Glances, Observer: cfg.Observer, Log: cfg.Log,
+		Disk: cfg.Host.Disk(), Pool: pool, Gap: cmp.Or(cfg.WalletGap, gap), Describe: n.describe, Strangers: cfg.Strangers, NamedPeers: len(cfg.Named), Clock: time.Now, Glances: cfg.Glances, Observer: cfg.Observer, Log: cfg.Log,
 	}))
 	startShard := n.expectingPeers(shard.Start(n.withTower(n.withGraph(shard.Config{
 		Ring: n.ring, Params: cfg.Params, Shards: cfg.Shards, Moves: moves, Halted: halted, Chain: cfg.Chain, Dialer: n.peers, Prefer: n.peers.Prefer, Learn: n.peers.Learn,

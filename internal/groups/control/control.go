@@ -63,6 +63,8 @@ type Config struct {
 	Allowed       op.AllowedScripts
 	// Strangers is the same as the shards'.
 	Strangers risk.Strangers
+	// NamedPeers is how many the settings name.
+	NamedPeers int
 	// Describe, if set, returns what the node_announcement should say, or nil while the clock cannot be trusted to date one.
 	Describe func() *lnwire.NodeAnnouncement
 	// Pool is how many coins the wallet keeps, for openings and settlements.

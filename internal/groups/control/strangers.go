@@ -32,18 +32,21 @@ type lender struct {
 	slots *slot.Directory
 	class risk.Class
 	limit ln.Sat
+	// peers is how many have a quota, and least the smallest that is of use.
+	peers int
+	least ln.Sat
 }
 
 func (c *control) lender(class risk.Class) lender {
-	limit := c.Strangers.Most(class)
+	l := lender{env: c.env, box: c.box, slots: c.slots, class: class, limit: c.Strangers.Most(class)}
 	switch class {
 	case risk.CloseFees:
-		limit = c.wallet.CloseCover()
+		l.limit = c.wallet.CloseCover()
 	case risk.NamedFees: // Any stranger can make windowed forwards, so those must not lower it.
-		limit = c.wallet.WholeCover()
+		l.limit, l.peers, l.least = c.wallet.WholeCover(), c.NamedPeers, risk.OneClose(c.Chain.FeeRate())
 	case risk.Plain, risk.Windowed:
 	}
-	return lender{c.env, c.box, c.slots, class, limit}
+	return l
 }
 
 // shrinkCloseFees follows each block and each report of a shard's close costs, since those can lower the wallet's cover.
@@ -64,6 +67,7 @@ func (c *control) shrinkCloseFees() {
 func (l lender) hear(from group.Index, report risk.Report) {
 	pool := l.load()
 	if report.Slots > 0 && report.Slots == l.slots.Slots(from).Len() {
+		pool.KeepQuotas(l.limit, l.peers, l.least)
 		pool.Hear(int(from-group.Shard(0)), report, l.limit, l)
 	}
 	l.env.Put(poolKeys[l.class], codec.Marshal(pool))

@@ -118,7 +118,7 @@ func (w *World) Node(name string, o Options) *Node {
 	n.Groups = append(n.Groups, n.Mail.Add(group.Control, func(env group.Env) group.App {
 		return control.Start(control.Config{
 			Ring: ring, Shards: o.Shards, Moves: n.shard.Moves, Chain: n.walletView.source(), Coordinator: o.Hub, SettleEvery: o.SettleEvery, SettleWait: o.SettleWait,
-			Strangers: o.Strangers, MaxMembers: o.MaxMembers, Fees: o.Fees, Birth: cmp.Or(n.shard.Birth, n.shard.FirstHeight), FromSeed: n.shard.Birth != 0, Disk: n.shard.Disk, Allowed: n.shard.Allowed, AnchorReserve: o.AnchorReserve, Pool: o.Pool, Describe: n.describe, Observer: n.observe, Log: log,
+			Strangers: o.Strangers, NamedPeers: len(o.Named), MaxMembers: o.MaxMembers, Fees: o.Fees, Birth: cmp.Or(n.shard.Birth, n.shard.FirstHeight), FromSeed: n.shard.Birth != 0, Disk: n.shard.Disk, Allowed: n.shard.Allowed, AnchorReserve: o.AnchorReserve, Pool: o.Pool, Describe: n.describe, Observer: n.observe, Log: log,
 		})(env)
 	}))
 	for range o.Shards {

@@ -24,14 +24,14 @@ func (a *Account) Cap() ln.Msat { return a.lease.limit / 2 }
 func (a *Account) Most() ln.Msat { return max(0, a.Cap()-a.stake) }
 
 // Room is what it can add without a Grant.
-func (a *Account) Room() ln.Msat { return min(a.Most(), a.lease.room()) }
+func (a *Account) Room() ln.Msat { return min(a.Most(), a.lease.roomFor(a.stake)) }
 
 // Judge decides whether it may add an amount now. If only the lease is too small, the next Report asks for more.
 func (a *Account) Judge(amount ln.Msat) Verdict {
 	if amount > a.Most() {
 		return Full
 	}
-	return a.lease.judge(amount)
+	return a.lease.judge(a.stake, amount)
 }
 
 // Count adds to what is at stake, or takes from it. A new payment needs the verdict Fits first.

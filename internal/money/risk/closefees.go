@@ -29,3 +29,8 @@ func (c Claims) Fees(market ln.FeeRate) ln.Sat {
 	}
 	return min(max(market, PlannedRate).Fee(weight), c.Amount.Sat())
 }
+
+// OneClose is the most that a channel with one HTLC needs.
+func OneClose(market ln.FeeRate) ln.Sat {
+	return Claims{}.With(ln.MaxMoney.Msat(), true).Fees(market)
+}

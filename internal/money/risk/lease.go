@@ -29,6 +29,8 @@ type Lease struct {
 	limit ln.Msat
 	// used is what is at stake, and held what may be.
 	used, held ln.Msat
+	// quota is the last Grant's.
+	quota ln.Msat
 	// roomy says that what is not used may be kept.
 	roomy bool
 	// owed says that the Pool waits for a Report, and recount that this must say so.
@@ -39,8 +41,8 @@ type Lease struct {
 	// request is the Report that awaits its Grant, since asked. Its Wants is zero if there is none.
 	request Report
 	asked   time.Time
-	// stalled says that it has waited GrantWait. short says that this Step has had a Grant of too little.
-	stalled, short bool
+	// stalled says that it has waited GrantWait. granted says that this Step has had one, and short that it was of too little.
+	stalled, granted, short bool
 	// news says that the waiting payments have yet to hear of either, or of a Grant.
 	news bool
 }
@@ -56,11 +58,20 @@ func (l *Lease) Used() ln.Msat { return l.used }
 
 func (l *Lease) room() ln.Msat { return max(0, l.held-l.used) }
 
-func (l *Lease) judge(amount ln.Msat) Verdict {
+// roomFor is what a peer with a stake can add.
+func (l *Lease) roomFor(stake ln.Msat) ln.Msat {
+	if l.quota == 0 {
+		return l.room()
+	}
+	return min(l.room(), max(0, l.quota-stake))
+}
+
+// judge asks the Pool again before it holds a peer to the quota, which may be out of date.
+func (l *Lease) judge(stake, amount ln.Msat) Verdict {
 	switch {
-	case amount <= l.room():
+	case amount <= l.roomFor(stake):
 		return Fits
-	case l.short:
+	case l.short || l.granted && amount <= l.room():
 		return Full
 	}
 	l.wanted = min(l.wanted+amount, l.limit)
@@ -76,6 +87,7 @@ func (l *Lease) asking() bool { return l.request.Wants > 0 }
 func (l *Lease) Granted(g Grant) {
 	if l.asking() && g.Ticket == l.request.Ticket {
 		l.held, l.roomy, l.short = g.Lease, true, g.Lease < l.request.Wants
+		l.quota, l.granted = g.Quota, true
 		l.request, l.wanted, l.stalled, l.news = Report{}, 0, false, true
 	}
 }
@@ -107,7 +119,7 @@ func (l *Lease) Due() (at time.Time) {
 // EndStep returns the Report to send, if one is due. heard says that the control group has acknowledged all earlier
 // mail. Only then is a stalled request made again, so that no letters pile up during an outage.
 func (l *Lease) EndStep(now time.Time, heard bool, tickets rand.Source) (r Report, due bool) {
-	l.short = false
+	l.granted, l.short = false, false
 	askAgain := l.stalled && heard && l.wanted > 0
 	if l.asking() && !l.owed && !askAgain {
 		return r, false

@@ -7,12 +7,24 @@ import (
 )
 
 // Pool is the control group's account of the limit on strangers. It never records less for a shard than that shard
-// holds, and grants nothing that would take the sum past the limit. All of it is stored.
+// holds, and grants nothing that would take the sum past the limit. Its exported fields are stored.
 type Pool struct {
 	// Overrides is the control group's count of them. After another, the loans may be out of date.
 	Overrides uint32 `cbor:"1,keyasint,omitzero"`
 	// Loans is indexed by shard.
 	Loans []Loan `cbor:"2,keyasint"`
+
+	// Once the leases come to over open, each peer is held to quota, unless that is zero.
+	open, quota ln.Msat
+}
+
+// KeepQuotas keeps a part of a limit for each of so many peers, which the others cannot take by holding payments. Those parts
+// come to half of the limit at most, and none is under least. It is for peers whose number is known, and must precede each Hear.
+func (p *Pool) KeepQuotas(limit ln.Sat, peers int, least ln.Sat) {
+	if peers > 1 {
+		quota := max(least, limit/ln.Sat(2*peers))
+		p.open, p.quota = max(limit/2, limit-ln.Sat(peers-1)*quota).Msat(), quota.Msat()
+	}
 }
 
 // Loan is the Pool's side of one shard's Lease.
@@ -79,11 +91,15 @@ func (p *Pool) Hear(shard int, r Report, limit ln.Sat, out Shards) {
 	}
 }
 
-// serve gives a shard less than it wants only when no other shard has anything to give back.
+// serve gives a shard less than it wants, or a quota, only when no other shard has anything to give back.
 func (p *Pool) serve(shard int, limit ln.Msat, out Shards) {
 	loan := &p.Loans[shard]
 	lacks, free := loan.Last.Wants-loan.Last.Holds, max(0, limit-p.Lent())
-	if lacks > free {
+	quota := p.quota
+	if open := p.open - p.Lent(); quota > 0 && lacks <= open {
+		free, quota = open, 0
+	}
+	if lacks > free || quota > 0 {
 		p.recall(out)
 		if p.any(recalled) {
 			return
@@ -93,7 +109,7 @@ func (p *Pool) serve(shard int, limit ln.Msat, out Shards) {
 	headroom := limit / ln.Msat(2*len(p.Loans))
 	loan.Last.Holds += min(lacks+headroom, free)
 	loan.Last.Wants, loan.State = 0, roomy
-	out.Grant(shard, Grant{Ticket: loan.Last.Ticket, Lease: loan.Last.Holds})
+	out.Grant(shard, Grant{Ticket: loan.Last.Ticket, Lease: loan.Last.Holds, Quota: quota})
 }
 
 // Shrink takes back what the shards do not use, if their leases are over a limit that has fallen. It reports whether it has recalled any.

@@ -72,6 +72,8 @@ type Grant struct {
 	Ticket uint64  `cbor:"1,keyasint,omitzero"`
 	Lease  ln.Msat `cbor:"2,keyasint,omitzero"`
 	Class  Class   `cbor:"3,keyasint,omitzero"`
+	// Quota, unless zero, is the most to which one peer's stake may rise under this lease. Only NamedFees has one.
+	Quota ln.Msat `cbor:"4,keyasint,omitzero"`
 }
 
 // Recall tells a shard to give back all that it does not use, from now until its next Grant.

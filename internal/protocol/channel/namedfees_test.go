@@ -94,12 +94,19 @@ func TestAStrangersHeldPaymentsLeaveANamedPeerItsCover(t *testing.T) {
 	require.Len(t, ends, 1)
 }
 
-// A stranger can send such payments through a routing peer.
-func TestOpenBugPaymentsHeldOnOneNamedPeersChannelStopAnothers(t *testing.T) {
+// A stranger can send such payments through any routing peer.
+func TestPaymentsHeldOnNamedPeersChannelsStopNoOther(t *testing.T) {
 	t.Parallel()
-	s := newSmallReserveFor(t, 2, true)
-	s.Fund([]*rig.Node{s.hub}, 3*oneClose)
-	require.NotEmpty(t, holdMany(s.World, s.payers[0], 9, smallPayment))
-	ends, _ := s.admitted(s.payers[1:])
-	openbugs.Expect(t, "plumb-3", len(ends) == 1, "one named peer's payments leave room for another's")
+	for _, c := range []struct{ peers, closes int }{{2, 3}, {4, 6}} {
+		s := newSmallReserveFor(t, c.peers, true)
+		s.Fund([]*rig.Node{s.hub}, ln.Sat(c.closes)*oneClose)
+		for _, e := range s.payers[1:] {
+			for range 9 {
+				s.admitted([]*rig.End{e})
+			}
+		}
+		require.Greater(t, s.payers[1].View().HTLCs, 2, "the first can use what is kept for nobody")
+		ends, _ := s.admitted(s.payers[:1])
+		require.Len(t, ends, 1, c)
+	}
 }
