@@ -2,6 +2,7 @@ package peers
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -73,8 +74,17 @@ func (p *process) bootTurn(_ context.Context, t workload.Turn) (proc.None, error
 	return proc.None{}, each(slices.DeleteFunc(p.peersOf(t), (*peer).isRunning), callsAtOnce, (*peer).boot)
 }
 
-func (p *peer) connect(ctx context.Context) error {
-	return p.node().Connect(ctx, &op.Connect{Peer: p.hub.ID, Addrs: p.hub.Addrs, Wait: true})
+// connectWaits is how often set-up waits for a connection. A starved host of peers outlasts one wait.
+const connectWaits = 4
+
+func (p *peer) connect(ctx context.Context) (err error) {
+	for range connectWaits {
+		err = p.node().Connect(ctx, &op.Connect{Peer: p.hub.ID, Addrs: p.hub.Addrs, Wait: true})
+		if failure, ok := errors.AsType[*op.Error](err); !ok || failure.Code != op.PeerOffline {
+			break
+		}
+	}
+	return err
 }
 
 func (p *process) introduce(ctx context.Context, t workload.Turn) (map[int]Identity, error) {
