@@ -12,6 +12,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"harborlane.example/spliced/internal/lab/bench"
+	"harborlane.example/spliced/internal/lab/phases"
 	"harborlane.example/spliced/internal/lab/record"
 	"harborlane.example/spliced/internal/lab/workload"
 )
@@ -78,6 +79,7 @@ func benchCommand() *cobra.Command {
 	flags.StringVar(&files.history, "history", "", "write what every client sent and got back to this `PATH`, as JSON Lines")
 	flags.StringVar(&options.Dir, "dir", "", "keep the logs and data in this new or empty `DIR`")
 	flags.BoolVar(&options.Profile, "profile", false, "write each process's CPU and heap profiles, and a trace of each fault, beside its log")
+	flags.BoolVar(&options.Phases, "phases", false, "print what the typical payment and the slowest 1% waited for, and what the machines did meanwhile")
 	flags.BoolVar(&options.Listings, "listings", false, "time the API's lists and the status page during the run")
 	return cmd
 }
@@ -111,6 +113,7 @@ func runWorkload(ctx context.Context, w *workload.Workload, options bench.Option
 	interrupted := b.Record == nil && ctx.Err() != nil
 	if b.Record != nil {
 		summarise(options.Progress, result)
+		phases.Print(options.Progress, b.Tables)
 	}
 	if result.Pass {
 		fmt.Fprintln(options.Progress, "PASS")

@@ -20,6 +20,7 @@ import (
 	"harborlane.example/spliced/internal/bolt/keys"
 	"harborlane.example/spliced/internal/chain"
 	"harborlane.example/spliced/internal/cluster/replica"
+	"harborlane.example/spliced/internal/contract/group"
 	"harborlane.example/spliced/internal/contract/op"
 	"harborlane.example/spliced/internal/groupkit/forwards/archive"
 	"harborlane.example/spliced/internal/keeper/vault/marks"
@@ -53,6 +54,8 @@ type Hardware struct {
 	Door func(net.Listener) net.Listener
 	// Workers is the most goroutines that share a turn. Zero suits the cores.
 	Workers int
+	// TapGroup wraps each state machine.
+	TapGroup func(group.Start) group.Start
 }
 
 // Load refuses a directory whose settings, seed and data do not belong together.
@@ -238,7 +241,7 @@ func (s Setup) startNode(ctx context.Context, m *Machine, log *slog.Logger, obse
 		cfg.MayBeCopy, cfg.FirstHeight = true, m.chain.HeightSince(ctx, made)
 	}
 	cfg.Host, cfg.Chain, cfg.Observer, cfg.Log = m.Host, m.chain, observer, log
-	cfg.Forwards = m.archive
+	cfg.Forwards, cfg.TapGroup = m.archive, s.Hardware.TapGroup
 	cfg.AuditFolder = s.Dir.AuditFolder()
 	cfg.GossipFile, cfg.Glances = s.Dir.GossipFile(), s.InApp
 	if full, ok := m.chain.(*chain.Client); ok {

@@ -20,6 +20,7 @@ import (
 	"harborlane.example/spliced/internal/lab/hub"
 	"harborlane.example/spliced/internal/lab/miner"
 	"harborlane.example/spliced/internal/lab/peers"
+	"harborlane.example/spliced/internal/lab/phases"
 	"harborlane.example/spliced/internal/lab/proc"
 	"harborlane.example/spliced/internal/lab/record"
 	"harborlane.example/spliced/internal/lab/workload"
@@ -40,10 +41,17 @@ type Bench struct {
 	Plan *workload.Schedule
 	// Record is complete after a Run that reached its audit here, and nil otherwise.
 	Record *record.Run
+	// Tables has the payments' phases after such a Run, if Options.Phases asked for them.
+	Tables []phases.Table
 
 	layout
 	file *workload.Workload
 	plan func() (*workload.Schedule, error)
+	// local has the other roles of a run on one host.
+	local struct {
+		crowd    *crowd
+		machines []*machine
+	}
 }
 
 // New plans a run and starts nothing. An error means that the workload or the options are at fault.
@@ -128,9 +136,12 @@ func (b *Bench) play(ctx context.Context) (_ *audit.Result, err error) {
 		defer others.Wait()
 		ctx, stop := context.WithCancel(context.WithoutCancel(ctx))
 		defer stop()
-		others.Go(func() { _, _ = newCrowd(b, 0).play(ctx) })
+		b.local.crowd = newCrowd(b, 0)
+		others.Go(func() { _, _ = b.local.crowd.play(ctx) })
 		for n := range b.HubMachines {
-			others.Go(func() { _, _ = newMachine(b, n).play(ctx) })
+			m := newMachine(b, n)
+			b.local.machines = append(b.local.machines, m)
+			others.Go(func() { _, _ = m.play(ctx) })
 		}
 	}
 	return newLead(b).play(ctx), nil

@@ -181,7 +181,7 @@ func (c *crowd) startPeers(ctx context.Context) error {
 		return peers.Config{
 			Part: c.Plan.Part(h.peers), Payments: h.payments, Dir: c.dataDir(h.name), Chain: access,
 			TapAll: c.Outside || len(c.file.Faults) > 0, FullOnions: c.FullOnions, NoForeground: c.NoForeground,
-			IgnoreRetryAfter: c.IgnoreRetryAfter, InTurns: c.inTurns(), RoutingAddrs: c.routingAddrs,
+			IgnoreRetryAfter: c.IgnoreRetryAfter, InTurns: c.inTurns(), RoutingAddrs: c.routingAddrs, Phases: c.Phases,
 		}
 	})
 	return err

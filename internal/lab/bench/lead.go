@@ -78,7 +78,7 @@ func (l *lead) lastSeen() (amiss []string) {
 }
 
 func (l *lead) conduct(ctx context.Context) error {
-	for _, phase := range []func(context.Context) error{l.setUp, l.begin, l.drain, l.collect, l.closeSample, l.measureGrowth, l.judge} {
+	for _, phase := range []func(context.Context) error{l.setUp, l.begin, l.drain, l.tabulate, l.collect, l.closeSample, l.measureGrowth, l.judge} {
 		if err := phase(ctx); err != nil {
 			return err
 		}

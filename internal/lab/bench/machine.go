@@ -127,7 +127,7 @@ func (m *machine) join(ctx context.Context) (err error) {
 	m.config = hub.Config{Seed: m.file.Seed, Dir: config.Dir(m.dataDir(m.name)), Self: m.number, Shards: m.HubShards, Workers: m.HubWorkers, LinkKBs: m.HubLinkKBs}
 	m.config.MayLag, m.config.MayStall = m.file.Has(workload.SlowLink), m.file.Has(workload.ChainUnsynced)
 	m.config.Sell, m.config.Layout = len(m.file.Intakes) > 0, m.file.Hub
-	m.config.Founders = m.founders()
+	m.config.Founders, m.config.Phases = m.founders(), m.Phases
 	if err := m.namePeers(ctx); err != nil {
 		return err
 	}

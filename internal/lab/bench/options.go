@@ -73,6 +73,8 @@ type Options struct {
 	// Profile writes each process's CPU profile of the measured interval, and its heap profile at the
 	// end, beside its log.
 	Profile bool
+	// Phases follows a sample of the payments through their messages.
+	Phases bool
 	// Listings times the API's lists and the status page during the run.
 	Listings bool
 	// HubProgram is the splicelab that a hub machine runs, and NextProgram the one after an upgrade. Empty means this one.
@@ -167,6 +169,8 @@ func (o Options) spread(w *workload.Workload) (layout, error) {
 		return l, errors.New("hub-machines: must be at least the workload's hub.replicas, and just as many as its zones have")
 	case o.Listings && len(w.Faults) > 0:
 		return l, errors.New("listings: needs a workload without faults")
+	case o.Phases && o.Role != All:
+		return l, errors.New("phases: needs a run on one host")
 	case o.OwnCores && (!l.OwnCores || o.Role != All):
 		return l, errors.New("own-cores: needs a run on one host, with hub-cores a multiple of hub-machines")
 	case o.Close < 0:

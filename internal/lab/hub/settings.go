@@ -35,6 +35,8 @@ type Config struct {
 	// SkipSetUp is as for a record.Watcher.
 	SkipSetUp bool
 	Named     []config.NamedPeer
+	// Phases has it record a sample of the payments.
+	Phases bool
 }
 
 // StateDir stands for the state directory of the machine's host. It is on a disk of its own, which no rollback touches.

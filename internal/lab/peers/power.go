@@ -54,6 +54,7 @@ func (p *peer) boot() error {
 	if p.Suspends() {
 		p.freezer.fit(&c)
 	}
+	c.TapGroup = p.phases.Tap(p.RTT/2, c.TapGroup)
 	if p.router != nil {
 		if err := p.fitRouting(&c); err != nil {
 			return err

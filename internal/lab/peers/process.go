@@ -26,6 +26,7 @@ import (
 	"harborlane.example/spliced/internal/cluster/replica"
 	"harborlane.example/spliced/internal/contract/op"
 	"harborlane.example/spliced/internal/lab/miner"
+	"harborlane.example/spliced/internal/lab/phases"
 	"harborlane.example/spliced/internal/lab/proc"
 	"harborlane.example/spliced/internal/lab/record"
 	"harborlane.example/spliced/internal/lab/simchain"
@@ -52,6 +53,8 @@ type Config struct {
 	IgnoreRetryAfter bool
 	// InTurns has a peer leave once its channels are open, and again once they are audited. A phone that is offline then runs no node.
 	InTurns bool
+	// Phases has them record a sample of the payments.
+	Phases bool
 	// RoutingAddrs has the address at which each routing peer listens, by its number.
 	RoutingAddrs map[int]string
 }
@@ -156,6 +159,8 @@ const (
 	Told proc.Method[proc.None, map[ln.ChannelID]record.Position] = "told"
 	// Snapshots reads the peers' ends of the channels with the given numbers.
 	Snapshots proc.Method[[]int, []record.Snapshot] = "snapshots"
+	// Phases answers with what they have seen of the sampled payments.
+	Phases proc.Method[proc.None, phases.Trace] = "phases"
 	// Finish stops following the schedule. It is given the channels that are to be force-closed.
 	Finish proc.Method[[]int, proc.None] = "finish"
 	// Reconnect has a turn connect after its second Boot, and waits until its channels are idle.
@@ -202,6 +207,8 @@ type process struct {
 	configFor                        func(seed [32]byte, tenant int) node.Config
 	ignoreRetryAfter, inTurns        bool
 	channels                         map[int]*record.Channel
+	// phases is nil unless the payments are followed.
+	phases *phases.Recorder
 	// begun is nil until the run begins.
 	begun atomic.Pointer[record.Clock]
 	// ctx ends when the run is collected, and tasks counts the goroutines that it ends.
@@ -247,6 +254,7 @@ func Register(s *proc.Server) {
 	Phones.Handle(s, p.phones)
 	Drop.Handle(s, p.drop)
 	Told.Handle(s, p.told)
+	Phases.Handle(s, func(context.Context, proc.None) (phases.Trace, error) { return p.phases.Trace(), nil })
 	Finish.Handle(s, p.finish)
 	Reconnect.Handle(s, p.reconnect)
 	Collect.Handle(s, p.collect)
@@ -289,6 +297,10 @@ func (p *process) start(ctx context.Context, cfg Config) (proc.None, error) {
 	}
 	blocks, index := &blockStore{Source: source}, source.(*chain.Client).Index()
 	p.host = host
+	if cfg.Phases {
+		p.phases = new(phases.Recorder)
+		p.phases.Watch(host.Checkpointing)
+	}
 	p.configFor = func(seed [32]byte, tenant int) node.Config {
 		c := machine.NodeConfig(settings, keys.Seed(seed))
 		c.Host, c.Tenant, c.Chain, c.ChainIndex, c.Log = host, uint32(tenant), blocks, index, log
