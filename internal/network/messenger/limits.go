@@ -2,7 +2,7 @@ package messenger
 
 import (
 	"slices"
-	"sync/atomic"
+	"sync"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -10,6 +10,7 @@ import (
 	"harborlane.example/spliced/internal/bolt/lnwire"
 	"harborlane.example/spliced/internal/bolt/onion"
 	"harborlane.example/spliced/internal/network/peer"
+	"harborlane.example/spliced/internal/sys/bell"
 )
 
 // Rates are in units a second. A message of the usual size is one unit, and a large one as many as it is long.
@@ -44,13 +45,17 @@ type class struct {
 	// linkRate is for each link, and shared for all.
 	linkRate int
 	shared   *rate.Limiter
-	queue    chan inbound
-	queued   atomic.Int64
+	// ready has been rung while anything waits. The queue is no channel, since that would take all its room at once.
+	ready bell.Bell
+
+	mu     sync.Mutex
+	queue  []inbound
+	queued int
 }
 
 func newClasses() [classCount]*class {
 	limited := func(each int, all rate.Limit) *class {
-		return &class{linkRate: each, shared: rate.NewLimiter(all, 2*linkBurst), queue: make(chan inbound, queueUnits)}
+		return &class{linkRate: each, shared: rate.NewLimiter(all, 2*linkBurst), ready: bell.New()}
 	}
 	return [classCount]*class{routingPeers: limited(200, 1000), customers: limited(10, 1000), strangers: limited(10, 200), siblings: limited(0, 0)}
 }
@@ -85,15 +90,27 @@ func (c *class) admit(from *peer.MessageSender, cost int, now time.Time) (within
 }
 
 func (c *class) push(in inbound) bool {
-	cost := int64(costOf(in.data))
-	if c.queued.Add(cost) > queueUnits || !offer(c.queue, in) {
-		c.queued.Add(-cost)
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	queued := c.queued + costOf(in.data)
+	if queued > queueUnits || len(c.queue) == queueUnits {
 		return false
+	}
+	c.queue, c.queued = append(c.queue, in), queued
+	if len(c.queue) == 1 {
+		c.ready.Ring()
 	}
 	return true
 }
 
-func (c *class) taken(in inbound) inbound {
-	c.queued.Add(-int64(costOf(in.data)))
+// take is called once for each ring of ready.
+func (c *class) take() inbound {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	in := c.queue[0]
+	c.queue[0], c.queue, c.queued = inbound{}, c.queue[1:], c.queued-costOf(in.data)
+	if len(c.queue) > 0 {
+		c.ready.Ring()
+	}
 	return in
 }

@@ -161,16 +161,16 @@ func (m *Messenger) run() {
 // nextBatch takes from the classes' queues at random, so that none can shut out another. It returns nothing after Close.
 func (m *Messenger) nextBatch(batch []inbound) []inbound {
 	c := &m.classes
-	for len(batch) == 0 || len(batch) < maxBatch && slices.ContainsFunc(c[:], func(c *class) bool { return len(c.queue) > 0 }) {
+	for len(batch) == 0 || len(batch) < maxBatch && slices.ContainsFunc(c[:], func(c *class) bool { return len(c.ready) > 0 }) {
 		select {
-		case in := <-c[routingPeers].queue:
-			batch = append(batch, c[routingPeers].taken(in))
-		case in := <-c[customers].queue:
-			batch = append(batch, c[customers].taken(in))
-		case in := <-c[strangers].queue:
-			batch = append(batch, c[strangers].taken(in))
-		case in := <-c[siblings].queue:
-			batch = append(batch, c[siblings].taken(in))
+		case <-c[routingPeers].ready:
+			batch = append(batch, c[routingPeers].take())
+		case <-c[customers].ready:
+			batch = append(batch, c[customers].take())
+		case <-c[strangers].ready:
+			batch = append(batch, c[strangers].take())
+		case <-c[siblings].ready:
+			batch = append(batch, c[siblings].take())
 		case <-m.ctx.Done():
 			return nil
 		}

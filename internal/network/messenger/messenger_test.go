@@ -256,7 +256,8 @@ func TestAQueueIsBoundedInBytes(t *testing.T) {
 			held += size
 		}
 		require.LessOrEqual(t, held, queueUnits*unitBytes)
-		c.taken(<-c.queue)
+		<-c.ready
+		c.take()
 		require.True(t, c.push(inbound{data: make([]byte, size)}))
 	}
 }
