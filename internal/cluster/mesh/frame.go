@@ -5,8 +5,11 @@ import (
 	"encoding/binary"
 	"fmt"
 	"io"
+	"slices"
 	"sync/atomic"
 	"time"
+
+	"harborlane.example/spliced/internal/sys/poison"
 )
 
 // A frame is a message behind its size, as a uvarint. Numbers past the largest size begin the other kinds.
@@ -65,6 +68,8 @@ type frameReader struct {
 	longest uint64
 	from    int
 	crawls  *crawls
+	// lent is the last message, unless it was longer than MaxLent, and spare is room for one that is not read in place.
+	lent, spare []byte
 }
 
 // crawls has when each machine's link last took crawlTime over a message of more than ordinaryMessage.
@@ -83,7 +88,10 @@ func (f *frameReader) reports(size uint64) bool {
 	return size > 2*f.longest
 }
 
+// next ends the loan of the last message.
 func (f *frameReader) next() (r route, message []byte, err error) {
+	poison.Bytes(slices.Clip(f.lent))
+	f.lent = nil
 	in := f.in
 	size, err := binary.ReadUvarint(in)
 	switch kind := frameKind(size); {
@@ -100,6 +108,9 @@ func (f *frameReader) next() (r route, message []byte, err error) {
 		return r, nil, err
 	}
 	message, err = f.readMessage(r, size)
+	if size <= MaxLent {
+		f.lent = message
+	}
 	return r, message, err
 }
 
@@ -115,10 +126,15 @@ func (f *frameReader) readMessage(r route, size uint64) (message []byte, err err
 	if size > MaxMessage {
 		return nil, fmt.Errorf("a message of %d bytes is too large", size)
 	}
-	if size <= stride {
-		message = make([]byte, size)
-		_, err = io.ReadFull(f.in, message)
-		return message, err
+	if size <= min(stride, uint64(f.in.Size())) {
+		if message, err = f.in.Peek(int(size)); err == nil {
+			_, err = f.in.Discard(len(message))
+		}
+		return slices.Clip(message), err
+	}
+	if size <= MaxLent {
+		f.spare = slices.Grow(f.spare, int(size))
+		message = f.spare[:0:size]
 	}
 	began := time.Now()
 	if began.Sub(f.slowAt) >= calmTime {

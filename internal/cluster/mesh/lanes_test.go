@@ -24,7 +24,7 @@ func messagesIn(t *testing.T, buffers [][]byte) (messages [][]byte) {
 		}
 		_, message, err := readFrame(in, func(route) {})
 		require.NoError(t, err)
-		messages = append(messages, message)
+		messages = append(messages, bytes.Clone(message))
 	}
 }
 

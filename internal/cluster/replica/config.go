@@ -72,7 +72,7 @@ type Config struct {
 	// SegmentBytes is how much log is written between checkpoints, which bounds the memory that waits for them.
 	// The default is 256 MiB in a cluster, and 16 MiB on one machine.
 	SegmentBytes int64
-	// LongSegmentBytes takes its place while the records can be squashed and the disk has room. It bounds the time to restart.
+	// LongSegmentBytes takes its place while the rows that wait take no more memory than that, and the disk has room. It bounds the time to restart.
 	// It is 1 GiB in a cluster that has the default SegmentBytes, and otherwise at least SegmentBytes.
 	LongSegmentBytes int64
 	// SegmentLife is about how long a machine that writes less goes between checkpoints. The default is 2 minutes.

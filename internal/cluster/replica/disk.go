@@ -47,14 +47,11 @@ func (h *Host) flushLog() {
 // so a rarer one costs a payment less. The disk must have room for this segment, the next and a spare.
 func (h *Host) segmentBytes() int64 {
 	space := h.Space()
-	if h.meter.KeptBytes.Load() > h.cfg.SegmentBytes/2 || space.Free < space.Needed+3*h.cfg.LongSegmentBytes {
+	if h.meter.UnsavedBytes.Load() > h.cfg.SegmentBytes || space.Free < space.Needed+3*h.cfg.LongSegmentBytes {
 		return h.cfg.SegmentBytes
 	}
 	return h.cfg.LongSegmentBytes
 }
-
-// squashBytes is for each Core, of which a cluster's machine has three.
-func (c *Config) squashBytes() int { return int(c.bySize(c.SegmentBytes/4, 0)) }
 
 // Logged counts the bytes of records that this machine has logged since it started.
 func (h *Host) Logged() int64 { return h.log.Logged() }

@@ -198,7 +198,7 @@ func (h *Host) open() (err error) {
 		c := core.Config{
 			Self: cfg.Self, Machines: cfg.machines(), Founder: h.dir.Founder, Copied: h.copied, Joining: h.joining, Beat: beat,
 			RetainBytes: cfg.RetainBytes, DB: db, Outside: w, Log: cfg.Log, Meter: &h.meter, Tap: cfg.Tap, Earlier: earlier,
-			ContainPanics: cfg.ContainPanics, SquashBytes: cfg.squashBytes(), Digest: h.queueDigest,
+			ContainPanics: cfg.ContainPanics, Digest: h.queueDigest,
 		}
 		// The many nodes that can share a single machine fill its workers by themselves.
 		if cfg.clustered() || i == 0 {

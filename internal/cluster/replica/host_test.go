@@ -46,7 +46,7 @@ func TestLogIsTrimmedAndStateSurvives(t *testing.T) {
 	c.check(0, 500)
 }
 
-func TestASegmentIsLongOnlyWhileItsRecordsCanBeSquashed(t *testing.T) {
+func TestASegmentIsLongOnlyWhileItsRowsTakeLittleMemory(t *testing.T) {
 	t.Parallel()
 	const segment = 64 << 10
 	c := newCluster(t, 3, 1, func(cfg *replica.Config) { cfg.SegmentBytes, cfg.LongSegmentBytes = segment, 1024*segment })

@@ -31,9 +31,9 @@ func (h *Host) openLog(judge func(end wal.Position) error) (err error) {
 	if h.cfg.clustered() {
 		options = append(options, wal.InPlace)
 	}
+	change := new(core.Change)
 	h.log, err = wal.OpenAfter(h.cfg.FS, h.dir.Log, h.cfg.SegmentBytes, func(record []byte) error {
-		change, err := core.DecodeChange(record)
-		if err != nil {
+		if err := change.Borrow(record); err != nil {
 			return err
 		}
 		return h.worker(change.Group()).core.Replay(change)

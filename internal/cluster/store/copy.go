@@ -28,8 +28,7 @@ func (s *Snapshot) Skipped() bool { return s.skipped }
 // SnapshotAfter has only the keys beyond those that have been read from an earlier one.
 func (g *Group) SnapshotAfter(earlier *Snapshot) *Snapshot {
 	c := g.open(nil, earlier.rest, nil)
-	// The cursor has keys in the old entries, which must not be reused.
-	g.dirty.entries = append(make([]byte, 0, cap(g.dirty.entries)), g.dirty.entries...)
+	g.dirty.share()
 	return &Snapshot{c, earlier.rest, earlier.skipsHistory, earlier.skipped}
 }
 

@@ -1,6 +1,6 @@
 // Package store holds the keys and values of a machine's groups.
 //
-// Applied records stay in memory, and each key's last value reaches pebble at a checkpoint. The write-ahead
+// Each key's last value stays in memory, and reaches pebble at a checkpoint. The write-ahead
 // log covers the time between, so pebble's own is off, and a key that is created and deleted
 // between two checkpoints never reaches it.
 package store

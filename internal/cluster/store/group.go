@@ -81,26 +81,17 @@ func (db *DB) Groups() (ids []uint64) {
 	return ids
 }
 
-// Apply carries out a record that a Draft made. It keeps the record, which must never change. After an error the
+// Apply carries out a record that a Draft made, and keeps nothing of it. After an error the
 // group has only a part of the record, and must not be used.
-func (g *Group) Apply(record []byte) error {
-	if len(record) == 0 {
-		return nil
-	}
-	return g.dirty.add(record)
-}
+func (g *Group) Apply(record []byte) error { return g.dirty.add(record) }
 
 // ApplyAndFind is Apply and Find in one pass over the record.
 func (g *Group) ApplyAndFind(record []byte, key byte) ([]byte, error) {
-	t, number := &g.dirty, len(g.dirty.records)
-	if err := g.Apply(record); err != nil {
-		return nil, err
-	}
-	if e := t.lookUp([]byte{key}); e != nil && e.record() == number {
-		return t.value(e), nil
-	}
-	return nil, nil
+	return g.dirty.addAndFind(record, key)
 }
+
+// Unsaved returns the bytes of memory that hold what has been applied since the last Freeze.
+func (g *Group) Unsaved() int { return g.dirty.bytes() }
 
 // Get returns nil if there is no such key.
 func (g *Group) Get(key []byte) []byte {

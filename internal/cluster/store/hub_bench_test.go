@@ -9,10 +9,10 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// BenchmarkHub is one replica's indexing and squashing for 48 shards of 1,000 channels. Each payment makes about 26 writes in
+// BenchmarkHub is one replica's indexing for 48 shards of 1,000 channels. Each payment makes about 26 writes in
 // five visits, and half of those are of rows that are deleted within a second.
 func BenchmarkHub(b *testing.B) {
-	const shards, channels, payments, perRecord, squashEvery = 48, 1000, 6000, 5, 64 << 20
+	const shards, channels, payments, perRecord = 48, 1000, 6000, 5
 	value := make([]byte, 256)
 	key := func(table byte, channel int, kind byte, id int) []byte {
 		k := append(binary.BigEndian.AppendUint64([]byte{table}, uint64(channel)*0x9e3779b97f4a7c15), kind)
@@ -47,18 +47,12 @@ func BenchmarkHub(b *testing.B) {
 		}
 	}
 	for b.Loop() {
-		groups, applied := make([]Group, shards), 0
+		groups := make([]Group, shards)
 		for _, r := range records {
 			for i := range groups {
-				if _, err := groups[i].ApplyAndFind(slices.Clone(r), 'f'); err != nil {
+				if _, err := groups[i].ApplyAndFind(r, 'f'); err != nil {
 					require.NoError(b, err)
 				}
-			}
-			if applied += shards * len(r); applied >= squashEvery {
-				for i := range groups {
-					groups[i].Squash()
-				}
-				applied = 0
 			}
 		}
 	}

@@ -11,10 +11,10 @@ import (
 // order is a table's index by key. A scan searches it, and walks only the entries that are newer. Writes never
 // update it: it is extended when scans have spent about as long on those walks as that takes.
 type order struct {
-	// slots has the offset plus one of each entry that was live when it was added, in order of key.
+	// slots has the address of each entry that was live when it was added, in order of key.
 	slots []uint64
-	// end is how much of the entries it covers. Those are never reused, so even a free one keeps its key.
-	end int
+	// end is how much of the entries it covers. Those are fixed.
+	end uint64
 	// walked counts the bytes of later entries that scans have read.
 	walked int
 }
@@ -22,7 +22,7 @@ type order struct {
 // walksPerSort is how many walks over some entries cost as much as sorting them.
 const walksPerSort = 16
 
-// sorted returns the cells whose keys begin with prefix and are not below from. The keys are valid until the next add.
+// sorted returns the cells whose keys begin with prefix and are not below from. They are valid until the next add.
 // With no prefix it leaves the order alone, so a checkpoint may call it while its group scans the same table.
 func (t *table) sorted(prefix, from []byte) (cells []cell) {
 	if len(prefix) == 0 {
@@ -35,8 +35,8 @@ func (t *table) sorted(prefix, from []byte) (cells []cell) {
 		return cells
 	}
 	cells = t.search(prefix, from)
-	for e := entry(t.entries[t.order.end:]); len(e) > 0; e = e.next() {
-		if key := e.key(); e[0]&free == 0 && bytes.HasPrefix(key, prefix) && bytes.Compare(key, from) >= 0 {
+	for _, e := range t.entries.since(t.order.end) {
+		if key := e.key(); bytes.HasPrefix(key, prefix) && bytes.Compare(key, from) >= 0 {
 			cells = append(cells, cell{key, t.value(e)})
 		}
 	}
@@ -47,7 +47,7 @@ func (t *table) sorted(prefix, from []byte) (cells []cell) {
 // search is sorted for the entries that the order covers.
 func (t *table) search(prefix, from []byte) (cells []cell) {
 	o := &t.order
-	newer := len(t.entries) - o.end
+	newer := int(t.entries.end() - o.end)
 	o.walked += newer
 	if o.walked > walksPerSort*newer+8*len(o.slots) {
 		t.extendOrder()
@@ -75,15 +75,13 @@ func (t *table) rank(slots []uint64, key []byte) int {
 // abbreviation has the first 16 bytes of an entry's key, so that a sort seldom has to fetch the entry from memory.
 type abbreviation struct{ high, low, slot uint64 }
 
-// sortedSince lists the live entries from an offset on, as order.slots does. It expects about that many.
-func (t *table) sortedSince(offset, expected int) []uint64 {
+// sortedSince lists the live entries beyond an earlier end, as order.slots does. It expects about that many.
+func (t *table) sortedSince(end uint64, expected int) []uint64 {
 	list := make([]abbreviation, 0, expected)
-	for e := entry(t.entries[offset:]); len(e) > 0; e = e.next() {
-		if e[0]&free == 0 {
-			var start [16]byte
-			copy(start[:], e.key())
-			list = append(list, abbreviation{binary.BigEndian.Uint64(start[:]), binary.BigEndian.Uint64(start[8:]), uint64(len(t.entries) - len(e) + 1)})
-		}
+	for address, e := range t.entries.since(end) {
+		var start [16]byte
+		copy(start[:], e.key())
+		list = append(list, abbreviation{binary.BigEndian.Uint64(start[:]), binary.BigEndian.Uint64(start[8:]), address})
 	}
 	slices.SortFunc(list, func(a, b abbreviation) int {
 		switch {
@@ -103,7 +101,7 @@ func (t *table) sortedSince(offset, expected int) []uint64 {
 
 func (t *table) extendOrder() {
 	o := &t.order
-	added := t.sortedSince(o.end, (len(t.entries)-o.end)/(entryHead+usualKey))
+	added := t.sortedSince(o.end, int(t.entries.end()-o.end)/(entryHead+usualKey))
 	// Merging from the back moves each old slot once, and reads few of their keys.
 	old := len(o.slots)
 	o.slots = append(o.slots, added...)
@@ -112,6 +110,6 @@ func (t *table) extendOrder() {
 		copy(o.slots[at+i+1:], o.slots[at:old])
 		o.slots[at+i], old = slot, at
 	}
-	o.end, o.walked = len(t.entries), 0
-	clear(t.vacant)
+	o.end, o.walked = t.entries.end(), 0
+	t.entries.fix()
 }

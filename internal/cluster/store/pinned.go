@@ -19,21 +19,20 @@ type Pinned struct {
 	salvages bool
 	damage   error
 	// These are dropped once they have been sorted into the snapshot.
-	later         [][]byte
-	dirty, frozen *table
+	later, dirty, frozen *table
 }
 
-// Pin captures what the group has applied, under some later records that must never change.
+// Pin captures what the group has applied, under some later records, which it copies.
 func (g *Group) Pin(later ...[]byte) *Pinned {
 	stored := Group{db: g.db, space: g.space, inPebble: g.inPebble}
-	return &Pinned{snapshot: Snapshot{cursor: stored.capture(nil, nil, nil)}, later: slices.Clone(later), dirty: g.dirty.copy(), frozen: g.frozen}
+	return &Pinned{snapshot: Snapshot{cursor: stored.capture(nil, nil, nil)}, later: tableOf(later), dirty: g.dirty.copy(), frozen: g.frozen}
 }
 
 func (p *Pinned) sort() {
 	if p.dirty == nil || p.snapshot.cursor.err != nil {
 		return
 	}
-	for i, t := range []*table{tableOf(p.later), p.dirty, p.frozen} {
+	for i, t := range []*table{p.later, p.dirty, p.frozen} {
 		if t != nil {
 			p.snapshot.cursor.layers[i] = t.sorted(nil, nil)
 		}

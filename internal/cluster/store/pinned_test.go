@@ -17,10 +17,8 @@ func TestAPinnedGroupStaysAsItWas(t *testing.T) {
 	for range 10 {
 		require.NoError(t, g.Apply(record("d", "recent")))
 	}
-	require.Less(t, g.Squash(), 20)
 	pinned := g.Pin()
 	require.NoError(t, g.Apply(record("d", "a value that is soon overwritten", "d", "recent")))
-	g.Squash()
 	defer pinned.Close()
 
 	require.NoError(t, frozen.Save())

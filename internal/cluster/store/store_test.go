@@ -88,9 +88,6 @@ func TestLayersReadAsOneMap(t *testing.T) {
 					sealed = sealed[1:]
 					draft.Retire()
 				}
-				if step%5 == 0 {
-					g.Squash()
-				}
 			case 8:
 				if random.IntN(8) > 0 {
 					continue
@@ -116,8 +113,7 @@ func TestLayersReadAsOneMap(t *testing.T) {
 		for range append(sealed, draft.Seal()) {
 			draft.Retire()
 		}
-		require.Empty(t, draft.ahead.records)
-		require.Empty(t, draft.retired)
+		require.Zero(t, draft.ahead.used)
 	}
 }
 

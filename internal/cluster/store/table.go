@@ -2,10 +2,8 @@ package store
 
 import (
 	"bytes"
-	"encoding/binary"
 	"hash/maphash"
 	"math/bits"
-	"slices"
 	"sync"
 )
 
@@ -14,127 +12,74 @@ type cell struct{ key, value []byte }
 
 func byKey(a, b cell) int { return bytes.Compare(a.key, b.key) }
 
-// table is a list of records, and an index that finds each key's last write in them. Values stay where they are.
+// table has the last write of each key in some records. It keeps nothing of a record but its own copies, and the keys and values
+// that it returns are valid only until the next add, unless it has been told to share them.
 //
-// The index has no pointers: as a Go map it was half of all that the collector had to scan on a hub.
+// It has next to no pointers: as a Go map it was half of all that the collector had to scan on a hub.
 type table struct {
-	records [][]byte
-	// squashed counts the first of those, which Squash has made. They hold only values.
-	squashed int
 	// shifting says that what lies under the table can change, so that no deletion is needless.
 	shifting bool
 	// expected is how many keys to make room for at first.
 	expected int
 
-	entries []byte
-	// slots hold the low bits of a key's hash over its entry's offset plus one. Zero is empty.
-	slots []uint64
-	used  int
-	// vacant begins a list of the free entries for each length of key, with an offset plus one.
-	vacant []uint64
-	order  order
+	// slots hold the low bits of a key's hash over its entry's address. Zero is empty.
+	slots   []uint64
+	used    int
+	entries entries
+	values  values
+	order   order
 	// fetched is written only so that the reads of fetch are not compiled away.
 	fetched uint64
 }
 
 const (
-	offsetBits = 36
-	offsetMask = 1<<offsetBits - 1
+	addressBits = 36
+	addressMask = 1<<addressBits - 1
 )
 
-var (
-	seed = maphash.MakeSeed()
-	le   = binary.LittleEndian
-)
+var seed = maphash.MakeSeed()
 
-// An entry is a byte of flags, a place, the length of its key u32, and the key. A free one has the next
-// on its list instead of a place.
-type entry []byte
+func (t *table) value(e entry) []byte { return t.values.at(e.place()) }
 
-// place is where a value is: the number of its record, its end and its length.
-type place [3]uint32
+func (t *table) entry(slot uint64) entry { return t.entries.at(slot & addressMask) }
 
-const (
-	entryHead = 17
-	usualKey  = 23
-)
+// bytes is about how much memory the table needs. A key has up to three slots.
+func (t *table) bytes() int { return t.values.bytes + t.entries.bytes + 3*8*t.used }
 
-const (
-	free = 1 << iota
-	// created says that nothing under this table has the key, so that a deletion need leave no trace.
-	created
-)
-
-func (e entry) key() []byte {
-	end := entryHead + int(le.Uint32(e[13:]))
-	return e[entryHead:end:end]
-}
-
-func (e entry) next() entry { return e[entryHead+len(e.key()):] }
-
-func (e entry) setPlace(p place) {
-	le.PutUint32(e[1:], p[0])
-	le.PutUint32(e[5:], p[1])
-	le.PutUint32(e[9:], p[2])
-}
-
-func (e entry) record() int { return int(le.Uint32(e[1:])) }
-
-func (e entry) valueLength() int { return int(le.Uint32(e[9:])) }
-
-func (t *table) value(e entry) []byte {
-	end, length := le.Uint32(e[5:]), le.Uint32(e[9:])
-	if length == 0 {
-		return nil
-	}
-	return t.records[e.record()][end-length : end : end]
-}
-
-func (t *table) entry(slot uint64) entry { return t.entries[slot&offsetMask-1:] }
-
-func tagOf(key []byte) uint64 { return maphash.Bytes(seed, key) << offsetBits }
+func tagOf(key []byte) uint64 { return maphash.Bytes(seed, key) << addressBits }
 
 // home is where the search for a tag, or a slot's key, begins.
-func (t *table) home(tag uint64) int { return int(tag>>offsetBits) & (len(t.slots) - 1) }
+func (t *table) home(tag uint64) int { return int(tag>>addressBits) & (len(t.slots) - 1) }
 
 // find returns the slot that holds a key, or the empty one that would.
 func (t *table) find(key []byte, tag uint64) int {
 	for i := t.home(tag); ; i = (i + 1) & (len(t.slots) - 1) {
-		if s := t.slots[i]; s == 0 || s&^offsetMask == tag && bytes.Equal(t.entry(s).key(), key) {
+		if s := t.slots[i]; s == 0 || s&^addressMask == tag && bytes.Equal(t.entry(s).key(), key) {
 			return i
 		}
 	}
 }
 
-// lookUp returns nil if the table has no write of the key.
-func (t *table) lookUp(key []byte) entry {
+// get returns a copy of the value.
+func (t *table) get(key []byte) (value []byte, found bool) {
 	if t.used > 0 {
 		if slot := t.slots[t.find(key, tagOf(key))]; slot != 0 {
-			return t.entry(slot)
+			return bytes.Clone(t.value(t.entry(slot))), true
 		}
-	}
-	return nil
-}
-
-// get returns a part of one of the records.
-func (t *table) get(key []byte) (value []byte, found bool) {
-	if e := t.lookUp(key); e != nil {
-		return t.value(e), true
 	}
 	return nil, false
 }
 
-// reset forgets all records. It keeps the index's memory if that is little.
+// reset forgets all writes of a table that has shared nothing. It keeps its memory if that is little.
 func (t *table) reset() {
 	if len(t.slots) > 1<<10 {
 		*t = table{shifting: t.shifting}
 		return
 	}
-	clear(t.records)
 	clear(t.slots)
-	clear(t.vacant)
-	t.order = order{}
-	t.records, t.entries, t.squashed, t.used = t.records[:0], t.entries[:0], 0, 0
+	t.entries.reset()
+	t.values.reset()
+	t.order, t.used = order{}, 0
 }
 
 // tableOf indexes records that are not applied yet. Applying them reports any error.
@@ -146,17 +91,23 @@ func tableOf(records [][]byte) *table {
 	return t
 }
 
-// copy returns a table that can only be sorted, and that later writes to this one do not change.
-func (t *table) copy() *table {
-	return &table{records: slices.Clone(t.records), entries: slices.Clone(t.entries), used: t.used}
+// share keeps the keys and values that the table has returned as they are for good.
+func (t *table) share() {
+	t.entries.fix()
+	t.values.share()
 }
 
-// write is one of a volley's. Its key is from start to end in the volley's keys.
+// copy returns a table that can only be sorted, and that later writes to this one do not change.
+func (t *table) copy() *table {
+	return &table{entries: t.entries.copy(), values: t.values.share(), used: t.used}
+}
+
+// write is one of a volley's. Its key is from start to end in the volley's keys, and its value ends at valueEnd in the record.
 type write struct {
-	tag        uint64
-	start, end uint32
-	place      place
-	created    bool
+	tag              uint64
+	start, end       uint32
+	valueEnd, length uint32
+	created          bool
 }
 
 // volley is some writes that are indexed together, so that their cache misses overlap.
@@ -169,31 +120,38 @@ func (v *volley) key(w *write) []byte { return v.keys[w.start:w.end] }
 
 var volleys = sync.Pool{New: func() any { return new(volley) }}
 
-// add indexes a record, which must not change while the table has it. Of a malformed one it takes a part.
+// add takes a record's writes. Of a malformed one it takes a part.
 func (t *table) add(record []byte) error {
+	_, err := t.addAndFind(record, 0)
+	return err
+}
+
+// addAndFind is add and Find in one pass.
+func (t *table) addAndFind(record []byte, key byte) (found []byte, _ error) {
 	v := volleys.Get().(*volley)
 	defer volleys.Put(v)
-	number := uint32(len(t.records))
-	t.records = append(t.records, record)
 	r, keys, last, count := reader{record: record}, v.keys[:0], 0, 0
 	for r.next() {
 		start := len(keys)
 		keys = append(append(keys, keys[last:last+r.shared]...), r.rest()...)
-		v.writes[count] = write{0, uint32(start), uint32(len(keys)), place{number, uint32(r.offset), uint32(r.length)}, r.created}
+		if len(keys) == start+1 && keys[start] == key {
+			found = r.value()
+		}
+		v.writes[count] = write{0, uint32(start), uint32(len(keys)), uint32(r.offset), uint32(r.length), r.created}
 		last, count = start, count+1
 		if count == len(v.writes) {
 			v.keys = keys
-			t.land(v, count)
+			t.land(v, count, record)
 			keys, last, count = append(keys[:0], keys[last:]...), 0, 0
 		}
 	}
 	v.keys = keys
-	t.land(v, count)
-	return r.err()
+	t.land(v, count, record)
+	return found, r.err()
 }
 
-// land indexes the first writes of a volley.
-func (t *table) land(v *volley, count int) {
+// land takes the first writes of a volley.
+func (t *table) land(v *volley, count int, record []byte) {
 	writes := v.writes[:count]
 	if need := t.used + count; 3*need > 2*len(t.slots) {
 		t.grow(max(need, t.expected))
@@ -203,68 +161,48 @@ func (t *table) land(v *volley, count int) {
 	}
 	t.fetch(writes)
 	for i := range writes {
-		t.set(v.key(&writes[i]), &writes[i])
+		w := &writes[i]
+		t.set(v.key(w), record[w.valueEnd-w.length:w.valueEnd], w)
 	}
 }
 
-// fetch reads what set will, in loops without a branch to wait on.
+// fetch reads what set will, in loops that do not wait for what they read.
 func (t *table) fetch(writes []write) {
 	var sum uint64
-	entries := t.entries[:cap(t.entries)]
 	for i := range writes {
 		sum += t.slots[t.home(writes[i].tag)]
 	}
 	for i := range writes {
-		sum += uint64(entries[t.slots[t.home(writes[i].tag)]&offsetMask])
+		if slot := t.slots[t.home(writes[i].tag)]; slot != 0 {
+			sum += uint64(t.entry(slot)[0])
+		}
 	}
 	t.fetched = sum
 }
 
-func (t *table) set(key []byte, w *write) {
+func (t *table) set(key, value []byte, w *write) {
 	i := t.find(key, w.tag)
 	if t.slots[i] == 0 {
+		var flags byte
 		// A Backfill can put a row of penalty history under the table that created it.
-		t.slots[i] = w.tag | t.newEntry(key, w.created && !t.shifting && !inHistory(key))
+		if w.created && !t.shifting && !inHistory(key) {
+			flags = created
+		}
+		t.slots[i] = w.tag | t.entries.add(key, flags)
 		t.used++
 	}
 	e := t.entry(t.slots[i])
-	if w.place[2] == 0 && e[0]&created != 0 {
+	t.values.free(e.place())
+	if len(value) == 0 && e[0]&created != 0 {
 		t.remove(i)
 	} else {
-		e.setPlace(w.place)
+		e.setPlace(t.values.add(value))
 	}
-}
-
-// newEntry returns an offset plus one.
-func (t *table) newEntry(key []byte, isNew bool) uint64 {
-	for len(t.vacant) <= len(key) {
-		t.vacant = append(t.vacant, 0)
-	}
-	at := t.vacant[len(key)]
-	if at != 0 {
-		t.vacant[len(key)] = le.Uint64(t.entry(at)[1:])
-	} else {
-		at = uint64(len(t.entries) + 1)
-		t.entries = append(t.entries, make([]byte, entryHead+len(key))...)
-	}
-	e := t.entry(at)
-	e[0] = 0
-	if isNew {
-		e[0] = created
-	}
-	le.PutUint32(e[13:], uint32(len(key)))
-	copy(e[entryHead:], key)
-	return at
 }
 
 // remove empties a slot, and moves up those whose search would otherwise end there.
 func (t *table) remove(hole int) {
-	e := t.entry(t.slots[hole])
-	e[0] = free
-	if at := t.slots[hole] & offsetMask; at > uint64(t.order.end) {
-		le.PutUint64(e[1:], t.vacant[len(e.key())])
-		t.vacant[len(e.key())] = at
-	}
+	t.entries.remove(t.slots[hole] & addressMask)
 	mask := len(t.slots) - 1
 	for i := (hole + 1) & mask; t.slots[i] != 0; i = (i + 1) & mask {
 		if (i-t.home(t.slots[i]))&mask >= (i-hole)&mask {
@@ -288,5 +226,4 @@ func (t *table) grow(keys int) {
 			t.slots[i] = slot
 		}
 	}
-	t.entries = slices.Grow(t.entries, (2*len(t.slots)/3-t.used+1)*(entryHead+usualKey))
 }

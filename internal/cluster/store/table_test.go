@@ -63,9 +63,6 @@ func TestABusyTableReadsAsAMap(t *testing.T) {
 				require.NoError(t, g.Apply(slices.Clone(draft.Seal())))
 				draft.Retire()
 			}
-			if step%3000 == 0 {
-				g.Squash()
-			}
 			switch step + 1 {
 			case 15_000:
 				checkpoint(t, g, "mark")
@@ -177,40 +174,80 @@ func BenchmarkCheckpoint(b *testing.B) {
 	}
 }
 
-func TestASquashKeepsOnlyTheLastWrites(t *testing.T) {
-	g, value := new(Group), strings.Repeat("v", 1000)
-	for i := range 1000 {
-		require.NoError(t, g.Apply(record(fmt.Sprint(i%10), fmt.Sprint(value, i))))
-	}
-	before := g.Get([]byte("3"))
-	require.Less(t, g.Squash(), 11*len(value))
-	require.Len(t, g.dirty.records, 1)
-	require.Equal(t, value+"993", string(before))
-	require.Equal(t, before, g.Get([]byte("3")))
-
-	for i := range 1000 {
-		require.NoError(t, g.Apply(record(fmt.Sprint("once", i), value)))
-	}
-	require.Greater(t, g.Squash(), 1000*len(value))
-	require.Len(t, g.dirty.records, 1001, "a copy would have freed nothing")
-}
-
-func TestASquashLeavesOldValuesUntilHalfAreDead(t *testing.T) {
-	g, value := new(Group), strings.Repeat("v", 1000)
-	overwrite := func(keys int, suffix string) int {
-		for i := range 10 * keys {
-			require.NoError(t, g.Apply(record(fmt.Sprint(i%keys), value[1:]+suffix)))
+func TestAGroupHoldsOnlyTheLastWrites(t *testing.T) {
+	for _, size := range []int{1000, 2 * longValue} {
+		g, value := new(Group), strings.Repeat("v", size)
+		var before []byte
+		for i := range 1000 {
+			require.NoError(t, g.Apply(record(fmt.Sprint(i%10), fmt.Sprint(value, i))))
+			if i == 993 {
+				before = g.Get([]byte("4"))
+			}
 		}
-		return g.Squash() / len(value)
+		require.Less(t, g.Unsaved(), 16*size)
+		require.Equal(t, value+"984", string(before))
+		require.Equal(t, value+"994", string(g.Get([]byte("4"))))
+
+		for i := range 1000 {
+			require.NoError(t, g.Apply(record(fmt.Sprint("once", i), value)))
+		}
+		require.Greater(t, g.Unsaved(), 1000*size)
 	}
-	require.Equal(t, 100, overwrite(100, "a"))
-	require.Equal(t, 130, overwrite(30, "b"))
-	require.Equal(t, 100, overwrite(60, "c"))
-	require.Equal(t, value[1:]+"c", string(g.Get([]byte("59"))))
-	require.Equal(t, value[1:]+"a", string(g.Get([]byte("60"))))
 }
 
-func TestAPinKeepsItsRowsThroughWritesAndSquashes(t *testing.T) {
+func TestAGroupKeepsNothingOfARecord(t *testing.T) {
+	g, applied, later := new(Group), record("a", "1"), record("b", "2")
+	require.NoError(t, g.Apply(applied))
+	pinned := g.Pin(later)
+	clear(applied)
+	clear(later)
+	require.Equal(t, "1", string(g.Get([]byte("a"))))
+	require.Equal(t, "2", string(pinned.Get([]byte("b"))))
+}
+
+func TestEachClassOfValueHasOneSizeOfRoom(t *testing.T) {
+	rooms := map[int]int{}
+	for length := 1; length <= longValue; length++ {
+		class, room := classOf(uint32(length))
+		require.True(t, length <= room && room < length+max(16, length/7), length)
+		require.Contains(t, []int{0, room}, rooms[class], length)
+		rooms[class] = room
+	}
+}
+
+// Keys and values of every size come and go, under pins and snapshots that are read at the end.
+func TestReadersSeeNothingOfReusedMemory(t *testing.T) {
+	random, g, model := rand.New(rand.NewPCG(1, 1)), new(Group), map[string]string{}
+	type reader struct {
+		read func(int) ([]byte, error)
+		then map[string]string
+	}
+	var readers []reader
+	for step := range 6000 {
+		n := random.IntN(150)
+		key := fmt.Sprint(n, strings.Repeat("k", []int{0, 0, 0, 7, 900, 0, 0, 0, 3, pageBytes}[n%10]))
+		value := strings.Repeat(fmt.Sprint(step, " "), random.IntN(1<<random.IntN(13)))
+		require.NoError(t, g.Apply(appendWrite(nil, []byte(key), []byte(value), model[key] == "" && value != "")))
+		if model[key] = value; value == "" {
+			delete(model, key)
+		}
+		switch step % 1000 {
+		case 300:
+			readers = append(readers, reader{g.Pin().Read, maps.Clone(model)})
+		case 999:
+			readers = append(readers, reader{g.Snapshot().Read, maps.Clone(model)})
+		}
+	}
+	for i, r := range readers {
+		read := map[string]string{}
+		for _, piece := range pieces(t, r.read, 1000) {
+			require.NoError(t, EachWrite(piece, func(key, value []byte) { read[string(key)] = string(value) }))
+		}
+		require.True(t, maps.Equal(r.then, read), i)
+	}
+}
+
+func TestAPinKeepsItsRowsThroughLaterWrites(t *testing.T) {
 	g, value := new(Group), strings.Repeat("v", 1000)
 	draft := NewDraft(g)
 	apply := func(write func()) {
@@ -222,13 +259,13 @@ func TestAPinKeepsItsRowsThroughWritesAndSquashes(t *testing.T) {
 	for range 10 {
 		apply(func() { draft.Put([]byte("busy"), []byte(value)) })
 	}
-	g.Squash()
 	pinned := g.Pin()
 	apply(func() { draft.Delete([]byte("brief")) })
 	apply(func() { draft.Create([]byte("other"), []byte("2")) })
-	g.Squash()
+	apply(func() { draft.Put([]byte("busy"), []byte(strings.ToUpper(value))) })
 
 	require.Equal(t, "1", string(pinned.Get([]byte("brief"))))
+	require.Equal(t, value, string(pinned.Get([]byte("busy"))))
 	require.Nil(t, pinned.Get([]byte("other")))
 	require.Nil(t, g.Pin().Get([]byte("brief")))
 	require.Nil(t, g.Pin(record("busy", "")).Get([]byte("busy")))

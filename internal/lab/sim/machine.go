@@ -167,7 +167,7 @@ func (m *machine) start() {
 	}
 	l.core = core.New(core.Config{
 		Self: m.number, Machines: len(m.machines), Founder: m.disk.founder, Copied: m.copied, Stale: m.stale, Seed: m.secret(),
-		Threads: 1 + m.number, SquashBytes: m.number * (16 << 10),
+		Threads:     1 + m.number,
 		RetainBytes: pick(m.world, 4<<10, 1<<20), DB: m.db, Outside: l, Log: slog.New(logger{l}),
 	})
 	m.life, m.sidelined, m.started, m.hindered.stirred = l, false, m.now, m.now
@@ -398,7 +398,9 @@ func (l *life) Send(to int, packets [][]byte) {
 		if other.life != nil {
 			other.life.Resume(core.Do(func(c *core.Core) {
 				for _, packet := range packets {
-					c.Receive(l.number, packet)
+					lent := slices.Clone(packet)
+					c.Receive(l.number, lent)
+					clear(lent) // A Host uses its memory again.
 				}
 			}))
 		}

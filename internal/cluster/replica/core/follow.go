@@ -1,6 +1,6 @@
 package core
 
-// The follower's half of replication. It keeps a record in the packet that brought it.
+// The follower's half of replication.
 
 func (s *raftGroup) onAppend(from int, m *raftMessage) {
 	end := m.At.Index + uint64(len(m.Entries))

@@ -35,10 +35,14 @@ const maxKeptEntries = 256
 
 // memoryLog is the end of a group's log, flushed or not. Nothing is ever read back from the disk
 // while the machine runs.
+//
+// It copies the entries that it is given into memory that it uses again. So whatever keeps an entry's
+// data beyond the log's next change must clone it.
 type memoryLog struct {
 	base    position // the entry before the first that is held
 	entries []entry
 	bytes   int
+	room    room
 }
 
 func (l *memoryLog) lastIndex() uint64 { return l.base.Index + uint64(len(l.entries)) }
@@ -78,7 +82,11 @@ func (l *memoryLog) replace(index uint64, entries []entry) {
 	lost := l.after(index)
 	l.bytes += weigh(entries) - weigh(lost)
 	clear(lost)
-	l.entries = append(l.entries[:len(l.entries)-len(lost)], entries...)
+	l.entries = l.entries[:len(l.entries)-len(lost)]
+	for _, e := range entries {
+		index++
+		l.entries = append(l.entries, entry{Term: e.Term, Data: l.room.copy(e.Data, index), Membership: slices.Clone(e.Membership)})
+	}
 }
 
 // trim forgets entries up to index, until no more than keep bytes are held.
@@ -88,6 +96,7 @@ func (l *memoryLog) trim(index uint64, keep int) {
 		l.base = position{Term: l.entries[n].Term, Index: l.base.Index + 1}
 		l.bytes -= l.entries[n].weight()
 	}
+	l.room.release(l.base.Index)
 	switch {
 	case n < len(l.entries)-n:
 		clear(l.entries[:n])
@@ -97,6 +106,15 @@ func (l *memoryLog) trim(index uint64, keep int) {
 	default:
 		l.entries = append([]entry(nil), l.entries[n:]...)
 	}
+}
+
+// cloneEntries returns entries that outlive the log's.
+func cloneEntries(entries []entry) []entry {
+	entries = slices.Clone(entries)
+	for i := range entries {
+		entries[i].Data = slices.Clone(entries[i].Data)
+	}
+	return entries
 }
 
 func weigh(entries []entry) (bytes int) {

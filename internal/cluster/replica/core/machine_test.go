@@ -70,7 +70,7 @@ func (m *machine) start() {
 	require.NoError(m.t, err)
 	cfg := core.Config{
 		Self: m.number, Machines: m.founders, Founder: l.dir.Founder, Copied: m.copied,
-		RetainBytes: m.retain, SquashBytes: m.number * 512, DB: l.db, Outside: l, Log: slog.New(m.world),
+		RetainBytes: m.retain, DB: l.db, Outside: l, Log: slog.New(m.world),
 		Digest: func(rows *store.Pinned, done func(core.Digest, bool)) { done(digestOf(rows)) },
 	}
 	for i := range cfg.Seed {

@@ -24,8 +24,8 @@ type Meter struct {
 	// Handovers counts the leads that it began to hand over, and SlowHandovers those of them that were
 	// because this machine is slower than the others.
 	Handovers, SlowHandovers atomic.Int64
-	// KeptBytes is what the last rounds of squashing have left in memory for the next checkpoint.
-	KeptBytes atomic.Int64
+	// UnsavedBytes is the memory that holds what the next checkpoint will save.
+	UnsavedBytes atomic.Int64
 	// Panics counts those that were contained.
 	Panics atomic.Int64
 	// DamageFound counts the times that stored data was found damaged, and Repairs the replicas that were discarded for that, to be copied again.

@@ -1,6 +1,10 @@
 package core
 
-import "slices"
+import (
+	"slices"
+
+	"harborlane.example/spliced/internal/sys/poison"
+)
 
 // parcel is a list of records or packets, made in memory that is used again once they have been handed over.
 type parcel struct {
@@ -21,6 +25,7 @@ func (p *parcel) add(build func([]byte) []byte) int {
 
 func (p *parcel) reset() {
 	clear(p.parts)
+	poison.Bytes(slices.Clip(p.data))
 	p.data, p.parts = p.data[:0], p.parts[:0]
 	if cap(p.data) > maxKeptParcel {
 		*p = parcel{}

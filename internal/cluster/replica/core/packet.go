@@ -97,7 +97,7 @@ func (s *raftGroup) tell(machine int, kind packetKind, body any) {
 	s.core.outbox.add(machine, s.membership.AppendTo(pack(kind, s.id, body)))
 }
 
-// Receive takes a packet from another machine. It may keep the packet, which must never change.
+// Receive takes a packet from another machine. It keeps nothing of it.
 func (c *Core) Receive(from int, packet []byte) {
 	id, ok := PacketGroup(packet)
 	r := c.groups[id]
@@ -105,7 +105,8 @@ func (c *Core) Receive(from int, packet []byte) {
 		return
 	}
 	if r.isAway() && !ForApp(packet) {
-		r.putOff(func() { c.Receive(from, packet) })
+		kept := slices.Clone(packet)
+		r.putOff(func() { c.Receive(from, kept) })
 		return
 	}
 	if err := r.receive(from, packetKind(packet[0]), packet[packetHead:]); err != nil {

@@ -28,7 +28,7 @@ func (c *Core) PinLog(id GroupID, deliver func(rows *store.Pinned, last uint64))
 	})
 }
 
-// unapplied returns the records that follow what is applied, up to an index.
+// unapplied returns the records that follow what is applied, up to an index. They are good until the log next changes.
 func (r *replica) unapplied(index uint64) (records [][]byte) {
 	for _, e := range r.log.after(r.applied)[:index-r.applied] {
 		if len(e.Data) > 0 {

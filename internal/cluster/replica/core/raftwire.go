@@ -67,7 +67,7 @@ func (m *raftMessage) appendPacket(data []byte, id GroupID, membership Membershi
 	return membership.AppendTo(codec.Append(appendHead(data, raftPacket, id), m))
 }
 
-// unpack leaves the entries' data in body, which must never change.
+// unpack leaves the entries' data in body.
 func (m *raftMessage) unpack(body []byte) error {
 	clear(m.Entries)
 	*m = raftMessage{Entries: m.Entries[:0]}

@@ -2,7 +2,7 @@ package core
 
 import "slices"
 
-// The leader's half of replication. A record costs it one copy, and nothing else is allocated.
+// The leader's half of replication. It allocates nothing.
 
 // progress is what a leader knows of another member's log.
 type progress struct {

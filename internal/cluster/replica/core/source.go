@@ -105,7 +105,7 @@ func (s *raftGroup) openSource(f *fetch) *source {
 }
 
 func (s *raftGroup) endWithEntries(src *source, after uint64) {
-	src.phase, src.entries = sendingEntries, slices.Clone(s.log.after(after))
+	src.phase, src.entries = sendingEntries, cloneEntries(s.log.after(after))
 	src.piece.After, src.piece.Commit = s.log.at(after), s.applied
 }
 
@@ -174,7 +174,7 @@ func (s *raftGroup) nextPiece(src *source) error {
 	if src.phase != sendingEntries {
 		applied, _ := firstEntries(s.log.after(src.at)[:s.applied-src.at], windowBytes)
 		for _, e := range applied {
-			p.Records = append(p.Records, e.Data)
+			p.Records = append(p.Records, slices.Clone(e.Data))
 		}
 		if src.at += uint64(len(applied)); src.at < s.applied {
 			return nil

@@ -142,7 +142,11 @@ func (w *world) transmit(from, to int, packet []byte) {
 
 func (w *world) deliver(from, to int, packet []byte) {
 	if l := w.machines[to].life; l != nil {
-		l.Resume(core.Routine(func(c *core.Core) { c.Receive(from, packet) }))
+		l.Resume(core.Routine(func(c *core.Core) {
+			lent := slices.Clone(packet)
+			c.Receive(from, lent)
+			clear(lent)
+		}))
 	}
 }
 

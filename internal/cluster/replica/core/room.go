@@ -1,0 +1,48 @@
+package core
+
+import (
+	"slices"
+	"sync"
+
+	"harborlane.example/spliced/internal/sys/poison"
+)
+
+// room is the memory of one log's records. It fills blocks in turn, and gives each back once the log has forgotten all its records.
+type room struct{ blocks []*block }
+
+type block struct {
+	data []byte
+	// last is the highest index that a record in it has had.
+	last uint64
+}
+
+// blockBytes holds about ten records of a busy shard. One of over half that is left to the collector.
+const blockBytes = 64 << 10
+
+var spareBlocks = sync.Pool{New: func() any { return &block{data: make([]byte, 0, blockBytes)} }}
+
+// copy returns the record in memory that is good until its index is released.
+func (r *room) copy(record []byte, index uint64) []byte {
+	if len(record) == 0 || len(record) > blockBytes/2 {
+		return slices.Clone(record)
+	}
+	if n := len(r.blocks); n == 0 || len(r.blocks[n-1].data)+len(record) > blockBytes {
+		r.blocks = append(r.blocks, spareBlocks.Get().(*block))
+	}
+	b := r.blocks[len(r.blocks)-1]
+	start := len(b.data)
+	b.data, b.last = append(b.data, record...), max(b.last, index)
+	return slices.Clip(b.data[start:])
+}
+
+// release says that no record up to an index is needed.
+func (r *room) release(index uint64) {
+	n := 0
+	for ; n < len(r.blocks) && r.blocks[n].last <= index; n++ {
+		b := r.blocks[n]
+		poison.Bytes(slices.Clip(b.data))
+		b.data, b.last = b.data[:0], 0
+		spareBlocks.Put(b)
+	}
+	r.blocks = slices.Delete(r.blocks, 0, n)
+}
