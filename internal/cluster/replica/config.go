@@ -75,6 +75,8 @@ type Config struct {
 	// LongSegmentBytes takes its place while the rows that wait take no more memory than that, and the disk has room. It bounds the time to restart.
 	// It is 1 GiB in a cluster that has the default SegmentBytes, and otherwise at least SegmentBytes.
 	LongSegmentBytes int64
+	// RushSegmentBytes takes the place of that while the machine's cores are full. It is 2 GiB by the same default.
+	RushSegmentBytes int64
 	// SegmentLife is about how long a machine that writes less goes between checkpoints. The default is 2 minutes.
 	SegmentLife time.Duration
 	// CacheBytes is the size of the store's cache. The default is 128 MiB in a cluster, and 8 MiB on one machine.
@@ -146,7 +148,7 @@ func (c *Config) complete() error {
 	threads := int64(runtime.GOMAXPROCS(0))
 	c.Workers = cmp.Or(c.Workers, int(c.bySize(threads, min((2*threads+2)/3, 16))))
 	if c.SegmentBytes == 0 {
-		c.SegmentBytes, c.LongSegmentBytes = c.bySize(256<<20, 16<<20), c.bySize(1<<30, 0)
+		c.SegmentBytes, c.LongSegmentBytes, c.RushSegmentBytes = c.bySize(256<<20, 16<<20), c.bySize(1<<30, 0), c.bySize(2<<30, 0)
 	}
 	c.LongSegmentBytes = max(c.LongSegmentBytes, c.SegmentBytes)
 	c.SegmentLife = cmp.Or(c.SegmentLife, 2*time.Minute)

@@ -26,17 +26,18 @@ func (h *Host) until(s bell.Bell, work func() error) {
 func (h *Host) flushLog() {
 	// Replicas log the same bytes, and would otherwise all be busy with a checkpoint at once.
 	third := int64(h.cfg.Self % 3)
-	thirds, began, life := 3-third, time.Now(), h.cfg.SegmentLife+h.cfg.SegmentLife*time.Duration(third)/10
+	early, began, life := third, time.Now(), h.cfg.SegmentLife+h.cfg.SegmentLife*time.Duration(third)/10
 	h.until(h.appended, func() error {
-		h.log.EndAt(h.segmentBytes() * thirds / 3)
+		length := h.segmentBytes()
+		h.log.EndAt(length - min(length, h.cfg.LongSegmentBytes)*early/3)
 		// What a burst left in memory would otherwise stay there for as long as the machine is quiet.
-		if time.Since(began) >= life {
+		if time.Since(began) >= life && length <= h.cfg.LongSegmentBytes {
 			h.log.EndAt(0)
 		}
 		segment := h.log.Segment()
 		err := h.fitness.flushes.time(h.log.Flush)
 		if h.log.Segment() != segment {
-			thirds, began = 3, time.Now()
+			early, began = 0, time.Now()
 			h.rotated.Ring()
 		}
 		return err
@@ -46,11 +47,18 @@ func (h *Host) flushLog() {
 // segmentBytes is how long the segment may grow. A checkpoint writes each busy key once, however often that has changed,
 // so a rarer one costs a payment less. The disk must have room for this segment, the next and a spare.
 func (h *Host) segmentBytes() int64 {
-	space := h.Space()
-	if h.meter.UnsavedBytes.Load() > h.cfg.SegmentBytes || space.Free < space.Needed+3*h.cfg.LongSegmentBytes {
-		return h.cfg.SegmentBytes
+	cfg, space, unsaved := &h.cfg, h.Space(), h.meter.UnsavedBytes.Load()
+	fits := func(length int64) bool { return space.Free >= space.Needed+3*length }
+	s := h.saving.Load()
+	// A checkpoint that a rush has slowed must not have to hurry once that is over.
+	rushed := h.rushed.Load() || s != nil && s.length > cfg.LongSegmentBytes
+	switch {
+	case rushed && unsaved <= cfg.SegmentBytes*3/2 && fits(cfg.RushSegmentBytes):
+		return cfg.RushSegmentBytes
+	case unsaved <= cfg.SegmentBytes && fits(cfg.LongSegmentBytes):
+		return cfg.LongSegmentBytes
 	}
-	return h.cfg.LongSegmentBytes
+	return cfg.SegmentBytes
 }
 
 // Logged counts the bytes of records that this machine has logged since it started.
@@ -101,7 +109,10 @@ func (h *Host) Checkpoint() error {
 	h.checkpointing.Lock()
 	defer h.checkpointing.Unlock()
 	segment := h.log.Segment()
-	h.saving.Store(&saving{segment, h.log.Logged(), h.segmentBytes()})
+	// If it is memory that has ended the segment, the next will be about as long.
+	logged := h.log.Logged()
+	h.saving.Store(&saving{segment, logged, max(h.segmentBytes(), min(logged-h.saved, h.cfg.LongSegmentBytes))})
+	h.saved = logged
 	defer func() {
 		h.saving.Store(nil)
 		for _, w := range h.workers {

@@ -73,8 +73,9 @@ type Host struct {
 	arrivals     arrivals
 	meter        core.Meter
 
-	// checkpointing keeps checkpoints from overlapping.
+	// checkpointing keeps checkpoints from overlapping, and guards how much had been logged when the last began.
 	checkpointing sync.Mutex
+	saved         int64
 
 	appended bell.Bell
 	rotated  bell.Bell
@@ -83,6 +84,7 @@ type Host struct {
 	chores atomic.Int32
 	// saving is the checkpoint under way, if there is one.
 	saving atomic.Pointer[saving]
+	rushed atomic.Bool
 	// snapshotting is held while a backup reads the DB.
 	snapshotting sync.Mutex
 	// reading is held by each ReadReplica.
@@ -128,6 +130,9 @@ func Open(cfg Config) (*Host, error) {
 		h.running.Go(h.scrub)
 		h.running.Go(h.keepRepairing)
 		h.running.Go(h.keepComparing)
+	}
+	if h.cfg.RushSegmentBytes > h.cfg.LongSegmentBytes {
+		h.running.Go(h.watchRush)
 	}
 	if h.cfg.MarkKeeper != nil {
 		h.running.Go(h.keepRemoteMark)

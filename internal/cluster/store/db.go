@@ -39,6 +39,7 @@ type DB struct {
 	released chan struct{}
 
 	checkpointUrgency atomic.Pointer[Urgency]
+	rushed            atomic.Bool
 	// sublevels is how many of pebble's level 0 waited for compaction at the last Sync.
 	sublevels atomic.Int32
 	bytes     atomic.Int64

@@ -15,6 +15,8 @@ const (
 	mostSlice = 10 * time.Millisecond
 	// restPerWork holds work that is not at all urgent to a twelfth of a thread.
 	restPerWork = 11
+	// In a rush the rests are so many times as long.
+	rushFactor = 4
 
 	// Compaction starts at calmSublevels, and has a thread to itself from urgentSublevels.
 	calmSublevels, urgentSublevels = 4, 16
@@ -25,6 +27,9 @@ type Urgency func() float64
 
 // Pace spreads checkpoints and compactions over time, which otherwise run at full speed.
 func (db *DB) Pace(checkpoint Urgency) { db.checkpointUrgency.Store(&checkpoint) }
+
+// SetRushed says whether the machine's cores are full.
+func (db *DB) SetRushed(rushed bool) { db.rushed.Store(rushed) }
 
 // pacer paces one goroutine's work.
 type pacer struct {
@@ -52,7 +57,11 @@ func (p *pacer) pause() {
 	if worked < leastSlice {
 		return
 	}
-	time.Sleep(restAfter(worked, p.urgency()))
+	rest := restAfter(worked, p.urgency())
+	if p.db.rushed.Load() {
+		rest *= rushFactor
+	}
+	time.Sleep(rest)
 	p.since = time.Now()
 }
 
@@ -80,7 +89,7 @@ func (fs pacedFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File,
 	if err != nil || !compaction && category != "pebble-memtable-flush" {
 		return f, err
 	}
-	return pacedFile{f, fs.db.newPacer(compaction)}, nil
+	return pacedFile{newBufferedFile(f), fs.db.newPacer(compaction)}, nil
 }
 
 type pacedFile struct {
