@@ -5,6 +5,8 @@ import (
 	"hash/maphash"
 	"math/bits"
 	"sync"
+
+	"harborlane.example/spliced/internal/sys/prefetch"
 )
 
 // cell is a key's latest value in memory. A nil value says that the key is deleted.
@@ -28,8 +30,6 @@ type table struct {
 	entries entries
 	values  values
 	order   order
-	// fetched is written only so that the reads of fetch are not compiled away.
-	fetched uint64
 }
 
 const (
@@ -166,18 +166,27 @@ func (t *table) land(v *volley, count int, record []byte) {
 	}
 }
 
-// fetch reads what set will, in loops that do not wait for what they read.
+// fetch loads what set will need, in loops that do not wait for what they ask for.
 func (t *table) fetch(writes []write) {
-	var sum uint64
 	for i := range writes {
-		sum += t.slots[t.home(writes[i].tag)]
+		prefetch.First(&t.slots[t.home(writes[i].tag)])
 	}
+	var likely [len(volley{}.writes)]entry
+	n := 0
 	for i := range writes {
-		if slot := t.slots[t.home(writes[i].tag)]; slot != 0 {
-			sum += uint64(t.entry(slot)[0])
+		tag := writes[i].tag
+		for j := t.home(tag); t.slots[j] != 0; j = (j + 1) & (len(t.slots) - 1) {
+			if t.slots[j]&^addressMask == tag {
+				likely[n] = t.entry(t.slots[j])
+				prefetch.Slice(likely[n][:min(len(likely[n]), entryHead+int(writes[i].end-writes[i].start))])
+				n++
+				break
+			}
 		}
 	}
-	t.fetched = sum
+	for _, e := range likely[:n] {
+		prefetch.Slice(t.value(e))
+	}
 }
 
 func (t *table) set(key, value []byte, w *write) {
