@@ -28,7 +28,7 @@ func (s *Snapshot) Skipped() bool { return s.skipped }
 // SnapshotAfter has only the keys beyond those that have been read from an earlier one.
 func (g *Group) SnapshotAfter(earlier *Snapshot) *Snapshot {
 	c := g.open(nil, earlier.rest, nil)
-	g.dirty.share()
+	g.recent().share()
 	return &Snapshot{c, earlier.rest, earlier.skipsHistory, earlier.skipped}
 }
 

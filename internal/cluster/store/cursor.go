@@ -31,7 +31,7 @@ func (g *Group) open(prefix, from []byte, newest []cell) *cursor {
 // capture is open for a cursor that reads nothing until its first seek.
 func (g *Group) capture(prefix, from []byte, newest []cell) *cursor {
 	c := &cursor{db: g.db, space: g.space}
-	c.layers = [...][]cell{newest, g.dirty.sorted(prefix, from), nil}
+	c.layers = [...][]cell{newest, g.recent().sorted(prefix, from), nil}
 	if g.frozen != nil {
 		c.layers[2] = g.frozen.sorted(prefix, from)
 	}

@@ -41,8 +41,10 @@ func (s space) erase(b *pebble.Batch) error {
 type Group struct {
 	db *DB
 	space
-	inPebble bool  // false spares a young group all look-ups
-	dirty    table // written since the last Freeze
+	inPebble bool // false spares a young group all look-ups
+	// dirty and queue are read through recent.
+	dirty table
+	queue queue
 	// frozen is what is on its way into pebble, or nil.
 	frozen *table
 	// filter, unless it is nil, has every key in pebble that frozen lacks.
@@ -83,19 +85,35 @@ func (db *DB) Groups() (ids []uint64) {
 
 // Apply carries out a record that a Draft made, and keeps nothing of it. After an error the
 // group has only a part of the record, and must not be used.
-func (g *Group) Apply(record []byte) error { return g.dirty.add(record) }
+func (g *Group) Apply(record []byte) error { return g.recent().add(record) }
 
-// ApplyAndFind is Apply and Find in one pass over the record.
-func (g *Group) ApplyAndFind(record []byte, key byte) ([]byte, error) {
-	return g.dirty.addAndFind(record, key)
+// ApplyAndFind is Apply and Find. It may leave about lag bytes of records to be indexed together, at the latest by the next read.
+func (g *Group) ApplyAndFind(record []byte, key byte, lag int) ([]byte, error) {
+	if lag < queueBlock || len(record) > longestQueued {
+		return g.recent().addAndFind(record, key)
+	}
+	found, err := Find(record, key)
+	if err != nil || len(record) == 0 {
+		return nil, err
+	}
+	if g.queue.add(record); g.queue.bytes > lag {
+		g.queue.drain(&g.dirty)
+	}
+	return found, nil
 }
 
-// Unsaved returns the bytes of memory that hold what has been applied since the last Freeze.
+// recent returns all that has been applied since the last Freeze.
+func (g *Group) recent() *table {
+	g.queue.drain(&g.dirty)
+	return &g.dirty
+}
+
+// Unsaved returns the bytes of memory that only a checkpoint can free.
 func (g *Group) Unsaved() int { return g.dirty.bytes() }
 
 // Get returns nil if there is no such key.
 func (g *Group) Get(key []byte) []byte {
-	if value, found := g.dirty.get(key); found {
+	if value, found := g.recent().get(key); found {
 		return value
 	}
 	if g.frozen != nil {
@@ -128,7 +146,7 @@ type Checkpoint struct {
 
 // Freeze begins a checkpoint. The one before it must have been released.
 func (g *Group) Freeze(mark []byte) *Checkpoint {
-	t := g.dirty
+	t := *g.recent()
 	g.dirty, g.frozen, g.inPebble = table{expected: t.used}, &t, true
 	c := &Checkpoint{db: g.db, group: g, space: g.space, table: g.frozen, mark: mark, filter: g.filter, hadGap: g.gap != nil}
 	if !c.hadGap { // A filter would lack the keys that are backfilled later.

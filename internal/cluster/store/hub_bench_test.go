@@ -50,7 +50,7 @@ func BenchmarkHub(b *testing.B) {
 		groups := make([]Group, shards)
 		for _, r := range records {
 			for i := range groups {
-				if _, err := groups[i].ApplyAndFind(r, 'f'); err != nil {
+				if _, err := groups[i].ApplyAndFind(r, 'f', 256<<10); err != nil {
 					require.NoError(b, err)
 				}
 			}

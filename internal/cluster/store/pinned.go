@@ -25,7 +25,7 @@ type Pinned struct {
 // Pin captures what the group has applied, under some later records, which it copies.
 func (g *Group) Pin(later ...[]byte) *Pinned {
 	stored := Group{db: g.db, space: g.space, inPebble: g.inPebble}
-	return &Pinned{snapshot: Snapshot{cursor: stored.capture(nil, nil, nil)}, later: tableOf(later), dirty: g.dirty.copy(), frozen: g.frozen}
+	return &Pinned{snapshot: Snapshot{cursor: stored.capture(nil, nil, nil)}, later: tableOf(later), dirty: g.recent().copy(), frozen: g.frozen}
 }
 
 func (p *Pinned) sort() {

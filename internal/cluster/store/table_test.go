@@ -60,7 +60,8 @@ func TestABusyTableReadsAsAMap(t *testing.T) {
 				draft.Delete([]byte(key))
 			}
 			if step%50 == 49 {
-				require.NoError(t, g.Apply(slices.Clone(draft.Seal())))
+				_, err := g.ApplyAndFind(draft.Seal(), 0, int(seed%2)*queueBlock)
+				require.NoError(t, err)
 				draft.Retire()
 			}
 			switch step + 1 {
@@ -205,6 +206,31 @@ func TestAGroupKeepsNothingOfARecord(t *testing.T) {
 	require.Equal(t, "2", string(pinned.Get([]byte("b"))))
 }
 
+func TestARecordIsCheckedAndSearchedBeforeItIsQueued(t *testing.T) {
+	g, _ := open(t, vfs.NewMem()).Group(1)
+	apply := func(record []byte) (string, error) {
+		found, err := g.ApplyAndFind(record, 'f', queueBlock)
+		return string(found), err
+	}
+	found, err := apply(record("f", "first", "f", "last", "ff", "other"))
+	require.NoError(t, err)
+	require.Equal(t, "last", found)
+	require.Zero(t, g.dirty.used)
+	_, err = apply(record("bad", "value")[:6])
+	require.ErrorIs(t, err, errBadRecord)
+
+	for range 1000 {
+		_, err = apply(record("busy", strings.Repeat("v", 1000)))
+		require.NoError(t, err)
+		require.LessOrEqual(t, g.queue.bytes, queueBlock)
+	}
+	_, err = apply(record("busy", "newest"))
+	require.NoError(t, err)
+	checkpoint(t, g, "mark")
+	require.Zero(t, g.Unsaved())
+	require.Equal(t, []string{"busy", "newest", "f", "last", "ff", "other"}, scan(NewDraft(g), "", ""))
+}
+
 func TestEachClassOfValueHasOneSizeOfRoom(t *testing.T) {
 	rooms := map[int]int{}
 	for length := 1; length <= longValue; length++ {
@@ -227,7 +253,8 @@ func TestReadersSeeNothingOfReusedMemory(t *testing.T) {
 		n := random.IntN(150)
 		key := fmt.Sprint(n, strings.Repeat("k", []int{0, 0, 0, 7, 900, 0, 0, 0, 3, pageBytes}[n%10]))
 		value := strings.Repeat(fmt.Sprint(step, " "), random.IntN(1<<random.IntN(13)))
-		require.NoError(t, g.Apply(appendWrite(nil, []byte(key), []byte(value), model[key] == "" && value != "")))
+		_, err := g.ApplyAndFind(appendWrite(nil, []byte(key), []byte(value), model[key] == "" && value != ""), 0, 2*queueBlock)
+		require.NoError(t, err)
 		if model[key] = value; value == "" {
 			delete(model, key)
 		}

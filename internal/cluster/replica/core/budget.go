@@ -29,3 +29,14 @@ func (c *Core) allowance(full int) int {
 }
 
 func (c *Core) windowLimit() int { return max(c.allowance(windowBytes), maxAppendBytes) }
+
+// indexLagBytes takes a new leader under a millisecond to index.
+const indexLagBytes = 256 << 10
+
+// indexLag is zero on a single machine, which may be a phone.
+func (c *Core) indexLag() int {
+	if c.alone() {
+		return 0
+	}
+	return c.allowance(indexLagBytes)
+}
