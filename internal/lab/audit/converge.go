@@ -172,14 +172,22 @@ func (a *auditor) measureConvergence() {
 	}
 	var longest time.Duration
 	var slowest *channel
+	var losses []loss
 	for i := range a.channels {
 		c := &a.channels[i]
-		if took := a.followDisturbances(c); took > longest {
+		took, lost := a.followDisturbances(c)
+		if losses = append(losses, lost...); took > longest {
 			longest, slowest = took, c
 		}
 	}
+	slices.SortFunc(losses, func(x, y loss) int { return cmp.Compare(x.Start, y.Start) })
 	for i, w := range a.windows {
-		a.result.Outages[i].Converge = (w.End - grace - a.recoveries[i]).Seconds()
+		o := &a.result.Outages[i]
+		end, last := aftermath(o.down, w.End-grace, a.untilNextFault(w.Start, losses))
+		took := end - a.recoveries[i]
+		if o.Converge = took.Seconds(); last != nil && took > longest {
+			longest, slowest = took, last
+		}
 	}
 	for _, f := range a.run.Faults {
 		if f.Kind.Cripples() {
@@ -204,9 +212,57 @@ func (a *auditor) measureConvergence() {
 	}
 }
 
-// followDisturbances returns the channel's longest convergence time, and stretches the fault windows
-// to cover it. The clock stops early if the peer leaves, or if a later disturbance restarts it.
-func (a *auditor) followDisturbances(c *channel) (longest time.Duration) {
+// loss is the time from the end of a link that its peer meant to keep until the channel had converged again.
+type loss struct {
+	span
+	channel *channel
+}
+
+// linkEnds returns when the peer saw an open channel lose its link. A machine that stops leading does not report that.
+func (c *channel) linkEnds() (at []time.Duration) {
+	was := false
+	for _, s := range c.states {
+		if s.Machine != record.AtPeer {
+			continue
+		}
+		if was && !s.Online && s.Status == op.ChannelOpen {
+			at = append(at, s.At)
+		}
+		was = s.Online
+	}
+	return at
+}
+
+// untilNextFault returns the losses from a fault's start to the next one's. They are in order.
+func (a *auditor) untilNextFault(start time.Duration, losses []loss) []loss {
+	index := func(t time.Duration) int {
+		i, _ := slices.BinarySearchFunc(losses, t, func(l loss, t time.Duration) int { return cmp.Compare(l.Start, t) })
+		return i
+	}
+	if next := slices.IndexFunc(a.windows, func(w span) bool { return w.Start > start }); next >= 0 {
+		losses = losses[:index(a.windows[next].Start)]
+	}
+	return losses[index(start):]
+}
+
+// aftermath extends a fault's convergence over the links that were lost as it began, or before all the others were back.
+// It returns the channel that came last, if that is one of them.
+func aftermath(down span, end time.Duration, losses []loss) (_ time.Duration, last *channel) {
+	for _, l := range losses {
+		if l.Start > max(end, min(down.End, down.Start+grace)) {
+			break
+		}
+		if l.End > end {
+			end, last = l.End, l.channel
+		}
+	}
+	return end, last
+}
+
+// followDisturbances returns the channel's longest convergence time and its losses. It stretches the fault windows over the
+// faults' own convergence only, so a lost link excuses no payment. The clock stops early if the peer leaves, or if a later
+// disturbance restarts it.
+func (a *auditor) followDisturbances(c *channel) (longest time.Duration, losses []loss) {
 	away := slices.Concat(a.sleeps[c.Peer], a.episodes[c.Peer])
 	follow := func(start time.Duration) (end time.Duration) {
 		for i, w := range a.windows {
@@ -233,10 +289,21 @@ func (a *auditor) followDisturbances(c *channel) (longest time.Duration) {
 	for _, s := range away {
 		follow(s.End)
 	}
+	for _, at := range c.linkEnds() {
+		if at < 0 || at >= a.run.Drained || slices.ContainsFunc(away, func(s span) bool { return s.Contains(at) }) {
+			continue
+		}
+		l := loss{span{Start: at, End: follow(at)}, c}
+		// A later fault takes over the loss that it meets.
+		if i := slices.IndexFunc(a.windows, func(w span) bool { return at < w.Start && w.Start < l.End }); i >= 0 {
+			l.End = a.windows[i].Start
+		}
+		losses = append(losses, l)
+	}
 	for _, s := range a.sleeps[c.Peer] {
 		c.naps = append(c.naps, nap{s, c.first(s.End, online)})
 	}
-	return longest
+	return longest, losses
 }
 
 // joinPauses returns one end's pauses, with those that are close together made one.

@@ -256,6 +256,40 @@ func TestConvergenceAfterAFreeze(t *testing.T) {
 	require.NotContains(t, failures, "went back")
 }
 
+func TestConvergenceCountsTheLinksThatAnotherMachineLost(t *testing.T) {
+	s := newScene()
+	s.run.Faults = []record.Fault{{Kind: workload.Pause, Machine: 0, Span: during(10, 12)}}
+	// Machine 1 steps down, and says nothing of it.
+	s.state(1, record.AtPeer, 11, false)
+	s.state(1, record.AtPeer, 57, true)
+	s.pay(30, 30.1)
+	r, failures := s.judge()
+	require.Equal(t, 47.0, r.MaxConverge)
+	require.Equal(t, 47.0, r.Outages[0].Converge)
+	require.Equal(t, map[Class]int{Clear: 1}, r.ClassPayments, "a lost link excuses no payment")
+	require.NotContains(t, failures, "to converge")
+
+	// Each is out for under a minute, but the hub is not whole for longer.
+	s.state(3, record.AtPeer, 50, false)
+	s.state(3, record.AtPeer, 80, true)
+	_, failures = s.judge()
+	require.Contains(t, failures, "Channel 3 took 70.0 s to converge")
+}
+
+func TestALinkThatIsLostWithNoFaultHasItsOwnClock(t *testing.T) {
+	s := newScene()
+	s.run.Faults = []record.Fault{{Kind: workload.Pause, Machine: 0, Span: during(10, 12)}}
+	s.state(1, record.AtPeer, 20, false)
+	s.state(1, record.AtPeer, 90, true)
+	r, failures := s.judge()
+	require.Equal(t, 2.0, r.Outages[0].Converge)
+	require.Contains(t, failures, "Channel 1 took 70.0 s to converge")
+
+	s.run.Sleeps = []record.Sleep{{Peer: 1, Span: during(19.9, 89)}}
+	r, _ = s.judge()
+	require.Equal(t, 2.0, r.MaxConverge, "the phone was asleep")
+}
+
 func TestOutageReportsThePaymentsThatItSpared(t *testing.T) {
 	for machine, want := range map[int][2]float64{1: {0, 0}, 2: {0.1, 0.3}} {
 		s := newScene()
