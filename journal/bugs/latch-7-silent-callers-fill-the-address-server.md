@@ -1,9 +1,13 @@
 # latch-7: silent callers fill the address server
 
-**Open, and no fix has been tried.** It is of rank 2. Found in 0.6.0 by the model that tested the keepers' and the address server's limits, on the real programs.
+Found in 0.6.0 by the model that tested the keepers' and the address server's limits, on the real programs.
 
 **How it showed.** They held all its file descriptors for good, and payers got no answer.
 
-**Cause.** `../shared/bugs-0.6/latch/README.md` has the tester's account of it, and a lead for the fix.
+**Cause.** The server had no `ReadTimeout`, no `WriteTimeout` and no limit on connections. Nor had the keepers' server of metrics.
 
-**Test.** `TestOpenBugScripts/latch-7` plays its script, and is expected to fail.
+**Fix.** Both come from `sys/webserver`, which sets those. When it is full, it closes a connection of the address that has most.
+
+**Tests.** `TestACallerThatSendsNoBodyOrReadsNoAnswerIsHungUpOn` and `TestOneSourceDisplacesOnlyItself`.
+
+**Cost.** The address server speaks only HTTP/1.1.

@@ -9,12 +9,14 @@ import (
 	"net/url"
 	"os"
 	"strings"
-	"time"
 
 	"github.com/spf13/cobra"
 
+	"harborlane.example/spliced/internal/app/api"
 	"harborlane.example/spliced/internal/app/lnurlserver"
 	"harborlane.example/spliced/internal/contract/op"
+	"harborlane.example/spliced/internal/sys/descriptors"
+	"harborlane.example/spliced/internal/sys/webserver"
 )
 
 func (a *app) lnurlServerCommand() *cobra.Command {
@@ -60,10 +62,7 @@ func (a *app) lnurlServerCommand() *cobra.Command {
 
 // servePayers returns when ctx ends.
 func servePayers(ctx context.Context, listener net.Listener, handler http.Handler, cert, key string) (err error) {
-	server := &http.Server{
-		Handler: handler, MaxHeaderBytes: 16 << 10, ReadHeaderTimeout: 10 * time.Second, IdleTimeout: time.Minute,
-		ErrorLog: slog.NewLogLogger(slog.DiscardHandler, slog.LevelError), // Strangers cause its lines.
-	}
+	server := webserver.New(handler, api.DefaultTimeout, descriptors.Ours().Peers/2) // A payer may need a second, to the hub.
 	defer context.AfterFunc(ctx, func() { server.Close() })()
 	if cert != "" {
 		err = server.ServeTLS(listener, cert, key)

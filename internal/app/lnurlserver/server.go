@@ -23,9 +23,6 @@ import (
 	pb "harborlane.example/spliced/proto/spliced/v1"
 )
 
-// maxWaiting bounds the payers that wait for a wallet at one time.
-const maxWaiting = 4096
-
 // Hub is the one call that a Server makes.
 type Hub interface {
 	RequestInvoice(context.Context, *pb.RequestInvoiceRequest) (*pb.RequestInvoiceResponse, error)
@@ -42,12 +39,12 @@ type Server struct {
 	MinMsat, MaxMsat int64
 	Log              *slog.Logger
 
-	waiting chan struct{}
+	limits *limits
 }
 
 // Handler returns the routes. Call it once.
 func (s *Server) Handler() http.Handler {
-	s.waiting = make(chan struct{}, maxWaiting)
+	s.limits = newLimits()
 	mux := http.NewServeMux()
 	mux.Handle("GET /.well-known/lnurlp/{name}", s.route(s.describe))
 	mux.Handle("GET /.well-known/lnurlp/{name}/invoice", s.route(s.invoice))
@@ -130,12 +127,11 @@ func (s *Server) invoice(r *http.Request, u user) (any, *refusal) {
 	if err != nil || amount < s.MinMsat || amount > s.MaxMsat {
 		return nil, refuse(http.StatusBadRequest, "The amount must be from %d to %d msat.", s.MinMsat, s.MaxMsat)
 	}
-	select {
-	case s.waiting <- struct{}{}:
-		defer func() { <-s.waiting }()
-	default:
-		return nil, refuse(http.StatusTooManyRequests, "Too many payers are waiting. Try again.")
+	leave, refused := s.limits.admit(r, u)
+	if refused != nil {
+		return nil, refused
 	}
+	defer leave()
 	hash := sha256.Sum256([]byte(s.metadata(u)))
 	ctx, cancel := context.WithTimeout(r.Context(), api.DefaultTimeout)
 	defer cancel()
@@ -157,7 +153,7 @@ func (s *Server) explain(ctx context.Context, u user, err error) *refusal {
 	case code == op.PeerOffline:
 		return refuse(http.StatusServiceUnavailable, "The wallet is offline. Try again later.")
 	case code == op.Busy:
-		return refuse(http.StatusTooManyRequests, "The wallet has had too many requests. Try again later.")
+		return walletBusy
 	case !failure.GetRetryable() && ctx.Err() == nil:
 		s.Log.Error("the hub gave no invoice", "name", u.name, "error", err)
 	}

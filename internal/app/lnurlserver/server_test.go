@@ -12,6 +12,7 @@ import (
 	"strings"
 	"testing"
 	"testing/fstest"
+	"testing/synctest"
 
 	"github.com/stretchr/testify/require"
 
@@ -72,4 +73,30 @@ func TestAPayerIsToldNothingOfTheHubsErrors(t *testing.T) {
 	code, body := get(t, &hub{err: errors.New("dial 10.0.0.1")}, "/.well-known/lnurlp/alice/invoice?amount=5000")
 	require.Equal(t, http.StatusBadGateway, code)
 	require.NotContains(t, body["reason"], "10.0.0.1")
+}
+
+func TestNeitherOneAddressNorOneClientUsesUpTheToken(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		h, names := new(hub), fstest.MapFS{}
+		for n := range 1000 {
+			names[fmt.Sprint(n)] = &fstest.MapFile{Data: fmt.Appendf(nil, "02%064x", n)}
+		}
+		routes := (&lnurlserver.Server{Hub: h, MinMsat: 1, MaxMsat: 1, Names: names}).Handler()
+		ask := func(scheme string, client, name int) int {
+			w := httptest.NewRecorder()
+			r := httptest.NewRequestWithContext(t.Context(), http.MethodGet, fmt.Sprintf("%s://example.com/.well-known/lnurlp/%d/invoice?amount=1", scheme, name), nil)
+			r.RemoteAddr = fmt.Sprintf("192.0.2.%d:1", client)
+			routes.ServeHTTP(w, r)
+			return w.Code
+		}
+		for n := range 1000 {
+			ask("https", n%100, 0)
+			ask("https", 100, n)
+		}
+		require.Less(t, len(h.asked), 300)
+		require.Equal(t, http.StatusOK, ask("https", 101, 1))
+		for n := 1; n < 1000; n++ {
+			require.Equal(t, http.StatusOK, ask("http", 100, n), "that is a web server")
+		}
+	})
 }

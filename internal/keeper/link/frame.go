@@ -65,7 +65,24 @@ func (p *Protocol) readHeader(from messageReader) (header, []byte, error) {
 // errUnknownMessage leaves the connection usable, since the frame has been read.
 var errUnknownMessage = errors.New("the message is unknown")
 
+// maxListed bounds a list in a call. One byte can stand for an item of a hundred.
+const maxListed = 2048
+
+// These options are valid.
+var (
+	callDecoder, _   = cbor.DecOptions{MaxArrayElements: maxListed, MaxMapPairs: maxListed}.DecMode()
+	answerDecoder, _ = cbor.DecOptions{}.DecMode()
+)
+
 func (p *Protocol) readBody(from messageReader, h header, body []byte) (any, error) {
+	body, err := readRest(from, h, body)
+	if err != nil {
+		return nil, err
+	}
+	return p.decode(answerDecoder, h.number, body)
+}
+
+func readRest(from messageReader, h header, body []byte) ([]byte, error) {
 	for len(body) < h.length {
 		more, err := from.Read()
 		if err != nil {
@@ -76,12 +93,23 @@ func (p *Protocol) readBody(from messageReader, h header, body []byte) (any, err
 	if len(body) != h.length {
 		return nil, Invalid.Errorf("a frame is longer than its header says")
 	}
-	message := p.blank(h.number)
-	if message == nil {
-		return nil, fmt.Errorf("%w: number %d", errUnknownMessage, h.number)
+	return body, nil
+}
+
+func (p *Protocol) decodeCall(number uint16, body []byte) (any, error) {
+	if p.Messages[number] == nil || slices.Contains(p.Answers, number) {
+		return nil, Invalid.Errorf("this release does not know the call")
 	}
-	if err := cbor.Unmarshal(body, message); err != nil {
-		return nil, Invalid.Errorf("message %d is malformed: %v", h.number, err)
+	return p.decode(callDecoder, number, body)
+}
+
+func (p *Protocol) decode(decoder cbor.DecMode, number uint16, body []byte) (any, error) {
+	message := p.blank(number)
+	if message == nil {
+		return nil, fmt.Errorf("%w: number %d", errUnknownMessage, number)
+	}
+	if err := decoder.Unmarshal(body, message); err != nil {
+		return nil, Invalid.Errorf("message %d is malformed: %v", number, err)
 	}
 	return message, nil
 }

@@ -27,12 +27,18 @@ type (
 	}
 	fault  struct{}
 	stall  struct{}
+	listed struct {
+		Items []echo `cbor:"1,keyasint"`
+	}
+	result struct{}
 	future struct{}
 )
 
 var (
-	echoes = &Protocol{Name: "echo", MaxMessage: 300_000, Messages: map[uint16]any{16: (*echo)(nil), 17: (*fault)(nil), 18: (*stall)(nil)}}
-	later  = &Protocol{Name: "echo", MaxMessage: 400_000, Messages: map[uint16]any{16: (*laterEcho)(nil), 19: (*future)(nil)}}
+	echoes = &Protocol{Name: "echo", MaxMessage: 300_000, Answers: []uint16{21}, Messages: map[uint16]any{
+		16: (*echo)(nil), 17: (*fault)(nil), 18: (*stall)(nil), 20: (*listed)(nil), 21: (*result)(nil),
+	}}
+	later = &Protocol{Name: "echo", MaxMessage: 400_000, Messages: map[uint16]any{16: (*laterEcho)(nil), 19: (*future)(nil)}}
 )
 
 // echoService has enrolled the callers whose secret is below 100.
@@ -68,7 +74,11 @@ type harness struct {
 func serve(t *testing.T, connections int) harness {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
-	service := &echoService{stalled: make(chan struct{}, 1)}
+	return serveOn(t, listener, connections)
+}
+
+func serveOn(t *testing.T, listener net.Listener, connections int) harness {
+	service := &echoService{stalled: make(chan struct{}, 100)}
 	for n := range byte(99) {
 		service.enrolled = append(service.enrolled, curve.Public(secret(n+1)))
 	}
@@ -154,7 +164,7 @@ func TestALaterReleaseIsUnderstoodAsFarAsPossible(t *testing.T) {
 func TestTheWrongAddressIsNamedAsSuch(t *testing.T) {
 	h := serve(t, 10)
 	require.ErrorContains(t, h.refuses(h.dial(1, func(d *Dialer) { d.Network = "mainnet" }), &echo{}, WrongService), "echo on regtest")
-	_ = h.refuses(h.dial(1, func(d *Dialer) { d.Protocol = &Protocol{"tower", echoes.Messages, 100} }), &echo{}, WrongService)
+	_ = h.refuses(h.dial(1, func(d *Dialer) { d.Protocol = &Protocol{Name: "tower", Messages: echoes.Messages, MaxMessage: 100} }), &echo{}, WrongService)
 	_, err := Dialer{Protocol: echoes, Address: Address{curve.Public(secret(9)), h.address.Host}, Secret: secret(1)}.Dial(t.Context())
 	require.ErrorContains(t, err, "another key")
 }

@@ -22,11 +22,15 @@ type Protocol struct {
 	Name string
 	// Messages gives pointer types their numbers, from 16 up. A number that a release has used is never reused.
 	Messages map[uint16]any
+	// Answers has the numbers of those that are no calls, and that a service does not decode.
+	Answers []uint16
 	// MaxMessage bounds an encoded message, in bytes.
 	MaxMessage int
 }
 
-var ownMessages = map[uint16]any{1: (*hello)(nil), 2: (*Refusal)(nil)}
+const helloNumber = 1
+
+var ownMessages = map[uint16]any{helloNumber: (*hello)(nil), 2: (*Refusal)(nil)}
 
 // hello goes with the handshake's last act, and has no answer of its own.
 type hello struct {

@@ -33,7 +33,9 @@ const (
 )
 
 // Protocol lists the tower's messages. A caller's key names one channel.
-var Protocol = &link.Protocol{Name: "tower", MaxMessage: 512 << 10, Messages: map[uint16]any{16: (*Update)(nil), 17: (*Report)(nil)}}
+var Protocol = &link.Protocol{Name: "tower", MaxMessage: 512 << 10, Answers: []uint16{17}, Messages: map[uint16]any{
+	16: (*Update)(nil), 17: (*Report)(nil),
+}}
 
 // Update is the only call, so that a short run needs one round trip. It is safe to repeat, and is answered with a
 // Report once it is durable.

@@ -22,7 +22,7 @@ const (
 )
 
 // Protocol lists the vault's messages. A caller's key names its account.
-var Protocol = &link.Protocol{Name: "vault", MaxMessage: MaxBody + 64<<10, Messages: map[uint16]any{
+var Protocol = &link.Protocol{Name: "vault", MaxMessage: MaxBody + 64<<10, Answers: []uint16{18, 21, 24}, Messages: map[uint16]any{
 	16: (*Enrol)(nil), 17: (*GetHead)(nil), 18: (*Head)(nil), 19: (*Write)(nil), 20: (*Read)(nil), 21: (*Entries)(nil),
 	22: (*AskToSeal)(nil), 23: (*GetMark)(nil), 24: (*Mark)(nil), 25: (*PutMark)(nil),
 }}

@@ -63,10 +63,7 @@ func (s *Service) Call(ctx context.Context, caller curve.Point, request any) (an
 		data, err := s.Store.Mark(ctx, caller, r.Machine)
 		return &Mark{data}, err
 	case *PutMark:
-		if r.Machine >= MaxMachines || len(r.Data) > MaxMark {
-			return nil, link.Invalid.Errorf("a mark has at most %d bytes, and a machine's number is below %d", MaxMark, MaxMachines)
-		}
-		return &Mark{}, s.Store.PutMark(ctx, caller, r.Machine, r.Data)
+		return &Mark{}, s.putMark(ctx, a, r)
 	}
 	return nil, link.Invalid.Errorf("that message is no call")
 }
@@ -101,9 +98,32 @@ func (s *Service) enrol(ctx context.Context, id curve.Point, r *Enrol) (*account
 
 func (s *Service) head(a *account) *Head {
 	head := a.Head
-	head.RolledBack, head.Quota = head.Number > 0 && a.Rollback != a.rollback, s.Quota.Bytes
+	head.RolledBack, head.Quota = head.Number > 0 && a.Rollback != a.rollback, s.room(a)
 	head.Moved = head.RolledBack && onlyMoves(a.Rollback, a.rollback)
 	return &head
+}
+
+// room is what the marks leave of the quota, for entries.
+func (s *Service) room(a *account) int64 { return s.Quota.Bytes - int64(a.Marks)*MaxMark }
+
+// putMark writes the account only for a new number. A change that had read the account before undoes that, until the next put.
+func (s *Service) putMark(ctx context.Context, a *account, m *PutMark) error {
+	if m.Machine >= MaxMachines || len(m.Data) > MaxMark {
+		return link.Invalid.Errorf("a mark has at most %d bytes, and a machine's number is below %d", MaxMark, MaxMachines)
+	}
+	err := s.update(ctx, a, func(c *Change) (bool, error) {
+		if m.Machine < a.Marks {
+			return false, nil
+		}
+		if c.Account.Marks = m.Machine + 1; a.Head.Bytes+int64(c.Account.Marks)*MaxMark > s.Quota.Bytes {
+			return false, link.OverQuota.Errorf("the marks of %d machines do not fit in a quota of %d bytes", c.Account.Marks, s.Quota.Bytes)
+		}
+		return true, nil
+	})
+	if err != nil {
+		return err
+	}
+	return s.Store.PutMark(ctx, a.id, m.Machine, m.Data)
 }
 
 func (s *Service) write(ctx context.Context, a *account, w *Write) (*Head, error) {
@@ -185,13 +205,13 @@ func (s *Service) extend(ctx context.Context, a *account, w *Write, at Position,
 		head.Bytes -= freed
 	}
 	switch {
-	case head.Bytes <= s.Quota.Bytes:
+	case head.Bytes <= s.room(a):
 		c.Account.Overdrafts = 0
 	case head.Bytes <= a.Head.Bytes:
 	case w.Claims && len(w.Body) <= MaxHeader && a.Overdrafts < maxOverdrafts:
 		c.Account.Overdrafts++
 	default:
-		return link.OverQuota.Errorf("the wallet has %d bytes in the vault, and may have %d", a.Head.Bytes, s.Quota.Bytes)
+		return link.OverQuota.Errorf("the wallet has %d bytes in the vault, and may have %d", a.Head.Bytes, s.room(a))
 	}
 	if w.Claims {
 		c.Account.HeldUntil = 0

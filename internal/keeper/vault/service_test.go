@@ -52,6 +52,7 @@ func TestEveryStoreKeepsTheRules(t *testing.T) {
 				"rate":               writesArePaced,
 				"rollbacks":          aRollbackLastsUntilTheNextEntry,
 				"marks":              eachMachineHasAMark,
+				"marks and quota":    marksCountTowardTheQuota,
 				"malformed requests": malformedCallsChangeNothing,
 			} {
 				t.Run(rule, func(t *testing.T) { test(t, vaulttest.Serve(store)) })
@@ -254,6 +255,17 @@ func eachMachineHasAMark(t *testing.T, s *vault.Service) {
 		require.NoError(t, err)
 	}
 	require.Equal(t, []string{"new", "one", "", ""}, []string{mark(hub, 0), mark(hub, 1), mark(hub, math.MaxUint32), mark(other, 0)})
+}
+
+func marksCountTowardTheQuota(t *testing.T, s *vault.Service) {
+	s.Quota.Bytes = 3*vault.MaxMark + 1500
+	w := vaulttest.Enrolled(t, s)
+	for range 2 {
+		_, err := w.Call(t.Context(), &vault.PutMark{Machine: 2})
+		require.NoError(t, err)
+	}
+	refused(w, link.OverQuota, &vault.PutMark{Machine: 3})
+	refused(w, link.OverQuota, vaulttest.After(w.Append(1000).Position(), 1000))
 }
 
 func malformedCallsChangeNothing(t *testing.T, s *vault.Service) {

@@ -24,6 +24,8 @@ type Account struct {
 	HeldUntil int64 `cbor:"5,keyasint,omitzero"`
 	// Overdrafts counts the claims that have passed the quota, since the last write that was within it.
 	Overdrafts uint8 `cbor:"6,keyasint,omitzero"`
+	// Marks is one more than the highest number that has a mark. Each up to that counts as MaxMark toward the quota.
+	Marks uint32 `cbor:"7,keyasint,omitzero"`
 }
 
 // Rollback names a declared rollback. It is random, since a count that is restored could come round to one that a head was written under.

@@ -14,6 +14,8 @@ import (
 
 	"harborlane.example/spliced/internal/crypto/curve"
 	"harborlane.example/spliced/internal/keeper/link"
+	"harborlane.example/spliced/internal/sys/descriptors"
+	"harborlane.example/spliced/internal/sys/webserver"
 )
 
 // serveMetrics serves the registry that it returns until ctx ends, unless address is empty.
@@ -29,7 +31,7 @@ func serveMetrics(ctx context.Context, address string) (*prometheus.Registry, er
 	registry.MustRegister(collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	routes := http.NewServeMux()
 	routes.Handle("GET /metrics", promhttp.HandlerFor(registry, promhttp.HandlerOpts{}))
-	server := &http.Server{Handler: routes, ReadHeaderTimeout: 10 * time.Second, IdleTimeout: time.Minute}
+	server := webserver.New(routes, 10*time.Second, descriptors.Ours().API)
 	context.AfterFunc(ctx, func() { server.Close() })
 	go server.Serve(listener) //nolint:errcheck // It ends only when it is closed.
 	return registry, nil

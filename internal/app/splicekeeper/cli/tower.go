@@ -132,7 +132,7 @@ func (r *running) raiseTowerEvent(event any) {
 			r.log.Warn("a wallet asks for a coin at a script that has no address", "token", e.Token, "script", hex.EncodeToString(e.Payout))
 			return
 		}
-		r.events.Raise("sponsor", map[string]any{"token": e.Token, "key": e.Key, "address": addresses[0].String(), "amount_sat": int64(e.Amount)})
+		r.events.Repeat("sponsor", e.Key, map[string]any{"token": e.Token, "key": e.Key, "address": addresses[0].String(), "amount_sat": int64(e.Amount)})
 	default:
 		panic(fmt.Sprintf("%T is no event of a tower", event))
 	}

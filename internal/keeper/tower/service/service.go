@@ -87,14 +87,20 @@ func AcceptLoss(files vfs.FS, dir string) (lost bool, _ error) {
 }
 
 // step runs work on the Tower, and returns when its writes are durable. Steps take turns, but share their flushes.
-func (s *Service) step(work func()) {
+func (s *Service) step(work func()) { s.confirm(s.apply(work)) }
+
+// apply is a step that does not wait for the disk. It returns the events that are to be raised.
+func (s *Service) apply(work func()) (events []any) {
 	s.mu.Lock()
+	defer s.mu.Unlock()
 	s.rows.batch = s.disk.DB.NewIndexedBatch()
 	work()
 	s.rows.commit(s.disk)
-	events := s.events
-	s.events = nil
-	s.mu.Unlock()
+	events, s.events = s.events, nil
+	return events
+}
+
+func (s *Service) confirm(events []any) {
 	must(s.disk.Sync()) // It may have read another's writes.
 	for _, event := range events {
 		s.cfg.Raise(event)
@@ -107,13 +113,16 @@ func (s *Service) Call(_ context.Context, caller curve.Point, request any) (answ
 	if !ok {
 		return nil, link.Invalid.Errorf("that message is no call")
 	}
-	s.step(func() { answer, err = s.tower.Update(caller, update) })
+	// A refusal promises nothing, and a stranger that waited for the disk would hold up the others.
+	if events := s.apply(func() { answer, err = s.tower.Update(caller, update) }); err == nil || len(events) > 0 {
+		s.confirm(events)
+	}
 	return answer, err
 }
 
 // Enrolled implements link.Service.
 func (s *Service) Enrolled(_ context.Context, caller curve.Point) (enrolled bool, _ error) {
-	s.step(func() { enrolled = s.tower.Enrolled(caller) })
+	s.apply(func() { enrolled = s.tower.Enrolled(caller) })
 	return enrolled, nil
 }
 
