@@ -15,11 +15,12 @@ A profile of `rush.toml` at full size has about 0.2 s of marking for a collectio
 | Assists, which fall on the thread that runs Steps | 12% |
 | Goroutines' stacks, and idle workers | Under 1% |
 
-So it is one cache miss for each pointer, over about 600,000 objects, and no one table dominates.
+So it is mostly a cache miss for each pointer. A dump of a hub with 15,000 channels, which takes 0.14 s to mark, has 455,000 objects and 2 million pointers that are set.
+Channels have 870,000 of those, but three quarters of theirs point into the channel itself, which is in the cache by then. No other kind has over 150,000.
 
 ## What we did
 
-`gctuner` now begins collections itself. The heap's goal slides from the usual doubling, when the process uses up to 75% of its threads, to a ceiling at 87.5%. So the fuller the heap, the less calm a moment need be,
+`gctuner` now begins collections itself. The heap's goal slides from the usual doubling, when the process uses up to 80% of its threads, to a ceiling at 90%. So the fuller the heap, the less calm a moment need be,
 and a rush begins with most of its room. A sleep that overruns counts as being short, since CPU that the host withholds looks idle otherwise.
 The runtime's own goal lies beyond the ceiling, as a backstop. That also removes the assists, which the runtime asks for only near its goal.
 
@@ -31,6 +32,8 @@ It keeps a reserve, and counts on half of the rest, so that machines which share
 | | |
 | --- | --- |
 | Marking more thinly | The runtime's quarter is a constant. Other values of `GOMAXPROCS` give a dedicated worker and idle ones, which is more |
+| Huge pages for the runtime's own records of spans | Built. They are a few megabytes in all, and marking took 94 to 149 ms before and 116 to 153 after |
+| A strain that rises at once and falls slowly | The first version. One full moment in four counted as being short, which would spend a rush's room before the rush. It is now a plain mean over a second |
 | Lowering the percentage once it is calm | A heap that is past its goal makes every allocation wait for the marking. So the tuner collects first |
 | `debug.SetMemoryLimit` as the ceiling | A live heap that outgrew it would be collected without end |
 | Judging a process busy by its allocation alone | The model in the tests showed it giving back a stretched heap in the middle of a rush, and it would have lost its huge pages. Its use of CPU now counts too |

@@ -14,9 +14,9 @@ const (
 
 	// A collection takes a quarter of the threads' time while it marks, and leaves a queue wherever less was idle.
 	// So it is put off from a strain of calm, and for as long as it can be from one of short. See journal/collecting-when-calm.md.
-	calm, short = 0.75, 0.875
-	// Strain rises at once, and takes about calmsIn to fall.
-	calmsIn = 2 * time.Second
+	calm, short = 0.8, 0.9
+	// Strain is the process's use of its threads, over about meanOver.
+	meanOver = time.Second
 	// A process that uses this much of its threads' time is busy, however little it allocates.
 	busyUse = 0.4
 	// A heap whose collection is put off stays within these multiples of what is live and of its most headroom.
@@ -45,14 +45,16 @@ const (
 // pacer decides when to collect. Where it may put a collection off it also begins it, and the runtime's own goal is a
 // backstop further on. Otherwise the runtime begins it.
 type pacer struct {
-	most    int64
+	most int64
+	// lavish says to act as if CPU were always short.
+	lavish  bool
 	measure func() memory
 
 	// percent is what the runtime must be given.
 	percent int
 	// recent is what was allocated in about the last collectEvery, and grown since the last collection.
 	recent, grown int64
-	// use is a mean over calmsIn.
+	// use leaves out the lateness that strain counts.
 	use, strain float64
 	last        Heap
 	// The machine's memory was measured when the process had allocated and held so much.
@@ -76,7 +78,9 @@ func (p *pacer) next(now time.Time, heap Heap, s spell) action {
 	if want := percent(backstop-heap.Live, heap.Live); 10*max(want-p.percent, p.percent-want) > p.percent {
 		p.percent = want
 	}
-	if !oversized(heap, usual) || p.busy() {
+	// The fuller the heap, the less calm the moment need be.
+	goal := usual + int64(float64(ceiling-usual)*min(max((p.strain-calm)/(short-calm), 0), 1))
+	if !oversized(heap, goal) || p.busy() {
 		p.needed = now
 	}
 	// The runtime would wait for its next collection, which can be two minutes off, and then take more.
@@ -86,8 +90,7 @@ func (p *pacer) next(now time.Time, heap Heap, s spell) action {
 		p.needed, p.released = now, now
 		return release
 	}
-	// The fuller the heap, the less calm the moment need be. Marking must end by the goal, and takes up to a second.
-	goal := usual + int64(float64(ceiling-usual)*min(max((p.strain-calm)/(short-calm), 0), 1))
+	// Marking must end by the goal, and takes up to a second.
 	marking := min(p.recent/int64(collectEvery/time.Second), (goal-heap.Live)/4)
 	// The runtime may begin from seven tenths of the way to its own goal, and a second collection would follow that one.
 	mayHaveBegun := 10*p.grown >= 7*(heap.Goal-heap.Live)
@@ -103,13 +106,13 @@ func (p *pacer) observe(now time.Time, heap Heap, s spell) {
 	if p.grown += allocated; heap.Collections != p.last.Collections {
 		p.grown = min(allocated, max(heap.InUse-heap.Live, 0))
 	}
-	const weight = float64(adjustEvery) / float64(calmsIn)
+	const weight = float64(adjustEvery) / float64(meanOver)
 	strain := min(s.use, 1)
-	if s.late {
-		strain = max(strain, short)
+	if s.late || p.lavish {
+		strain = 1
 	}
 	p.use += weight * (s.use - p.use)
-	p.strain = max(strain, p.strain+weight*(strain-p.strain))
+	p.strain += weight * (strain - p.strain)
 	p.last = heap
 	if heap.Allocated-p.measured.heap.Allocated >= measureAfter || now.Sub(p.measured.at) >= spareFor {
 		p.memory, p.measured.at, p.measured.heap = p.measure(), now, heap

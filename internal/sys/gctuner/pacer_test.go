@@ -105,6 +105,21 @@ func TestCPUThatTheHostWithholdsIsNotIdle(t *testing.T) {
 	require.Zero(t, h.run(25*time.Second, 50*mib, 0.6))
 }
 
+func TestALavishProcessPutsCollectionsOffWhileCalm(t *testing.T) {
+	h := newHost(64*gib, 1, 600*mib)
+	h.processes[0].lavish = true
+	require.Zero(t, h.run(time.Minute, 20*mib, 0.1))
+}
+
+func TestSomeFullMomentsDoNotUseUpTheRoomOfARush(t *testing.T) {
+	h := newHost(64*gib, 1, 600*mib)
+	for range 60 {
+		h.run(adjustEvery, 100*mib, 0.95)
+		h.run(3*adjustEvery, 100*mib, 0.7)
+	}
+	require.LessOrEqual(t, h.peak, int64(1200*mib))
+}
+
 func TestALongRushStaysUnderItsCeiling(t *testing.T) {
 	for live, ceiling := range map[int64]int64{300 * mib: 1200 * mib, 700 * mib: heapPerHeadroom * ForHub(2), 3 * gib: 6 * gib} {
 		h := newHost(64*gib, 1, live)
