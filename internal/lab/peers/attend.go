@@ -246,7 +246,7 @@ func (p *peer) setDialling(on bool) error {
 // atRest reports whether the peer's last payment has left both commitments. Only a phone that sleeps on
 // its splice leaves with a candidate open, and not while a round needs it.
 func (p *peer) atRest(asleep bool) bool {
-	channels, err := p.node().ListChannels(p.ctx, &op.ListChannels{})
+	channels, err := p.node().ListChannels(p.ctx, &op.ListChannels{Peer: p.hub.ID, Live: true})
 	return err == nil && !slices.ContainsFunc(channels, func(c op.Channel) bool {
 		return c.HTLCs > 0 || !c.Settled || c.Needed || !asleep && len(c.Candidates) > 0
 	})
