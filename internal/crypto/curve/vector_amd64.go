@@ -2,6 +2,7 @@ package curve
 
 import (
 	"sync"
+	"sync/atomic"
 
 	"harborlane.example/spliced/internal/crypto/curve/lanes"
 	"harborlane.example/spliced/internal/crypto/curve/modular"
@@ -11,13 +12,18 @@ import (
 type vector struct {
 	target *lanes.Target
 	passes *sync.Pool
+	// checks counts the signatures that the process has checked.
+	checks *atomic.Int64
 }
+
+// busyChecks is when a process earns a wider table of G. Making that costs what the table saves on about as many checks again.
+const busyChecks = 1 << 16
 
 // vectorBackends lists the fastest first.
 func vectorBackends() (all []candidate) {
 	for _, t := range lanes.Targets {
 		passes := &sync.Pool{New: func() any { return &pass{machine: t.NewMachine()} }}
-		all = append(all, candidate{vector{t, passes}, t.Supported})
+		all = append(all, candidate{vector{t, passes, new(atomic.Int64)}, t.Supported})
 	}
 	return all
 }
@@ -29,8 +35,13 @@ func (v vector) name() string { return v.target.Name }
 
 func (v vector) run(jobs []job) {
 	p := v.passes.Get().(*pass)
-	p.run(jobs)
+	checked := int64(p.run(jobs))
 	v.passes.Put(p)
+	if v.checks.Load() < busyChecks {
+		if total := v.checks.Add(checked); total >= busyChecks && total-checked < busyChecks {
+			go v.target.Widen()
+		}
+	}
 }
 
 // A pass is the working memory for some jobs.
@@ -44,7 +55,7 @@ type pass struct {
 	inverses, scratch []modular.Int
 }
 
-func (p *pass) run(jobs []job) {
+func (p *pass) run(jobs []job) (checks int) {
 	for i := range jobs {
 		jobs[i].ok = false
 		p.admit(&jobs[i])
@@ -52,8 +63,10 @@ func (p *pass) run(jobs []job) {
 	p.invert()
 	p.machine.Run(p.sums)
 	p.finish()
+	checks = len(p.checks)
 	p.jobs, p.sums, p.signs, p.checks = wiped(p.jobs), wiped(p.sums), p.signs[:0], p.checks[:0]
 	p.inverses, p.scratch = wiped(p.inverses), wiped(p.scratch)
+	return checks
 }
 
 // invert completes the sums of the signatures.

@@ -83,7 +83,7 @@ func (m *Machine) addBase(sums []*Sum) {
 		m.addRows(halves)
 	} else {
 		for l, s := range sums {
-			m.setDigits(&m.publicDigits, l, wideLadder, s.Base, apart)
+			m.setDigits(&m.publicDigits, l, m.wideSteps, s.Base, apart)
 		}
 		m.addWideRows(halves)
 	}

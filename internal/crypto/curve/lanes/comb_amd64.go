@@ -22,8 +22,8 @@ var combLadder = ladder{combTeeth, combColumns}
 // A comb's entries never change. An address in them gives a digit away, so it serves only public factors.
 type comb struct {
 	// Tooth t is the key times 2^(t·combColumns). Entry i adds the last tooth and those whose bits are set in i,
-	// and subtracts the others.
-	entries [combEntries]wideEntry
+	// and subtracts the others. They lie apart, since the allocator would put a header before them and each across two cache lines.
+	entries *[combEntries]wideEntry
 	key     [33]byte
 	// uses counts them, and lapStart is the cache's clock at the last multiple of busyLap.
 	uses, lapStart atomic.Uint32
@@ -43,7 +43,7 @@ type combWork struct {
 func (m *Machine) makeCombs(terms []*Term) {
 	for l, t := range terms {
 		m.total.set(l, &t.value)
-		t.comb = &comb{key: t.Point, value: t.value.entry()}
+		t.comb = &comb{entries: new([combEntries]wideEntry), key: t.Point, value: t.value.entry()}
 		t.comb.lapStart.Store(m.combs.clock.Load())
 		m.tables[l] = t.comb.entries[:]
 	}

@@ -8,7 +8,7 @@ import (
 	"unsafe"
 )
 
-// The cache holds the combs of 65,536 keys, or 32,768 channels. At 2.3 kB each, that is 151 MB at the most.
+// The cache holds the combs of 65,536 keys, or 32,768 channels. At 2.2 kB each, that is 143 MB at the most.
 // A peer that grinds keys to push another's out costs that one about what it would pay with no cache.
 const combSets, combWays = 8192, 8
 
@@ -16,7 +16,7 @@ var cachedCombs, cachedLarge atomic.Int64
 
 // CacheBytes returns the size of the combs that are cached.
 func CacheBytes() int64 {
-	return cachedCombs.Load()*int64(unsafe.Sizeof(comb{})) + cachedLarge.Load()*int64(unsafe.Sizeof(largeComb{}))
+	return cachedCombs.Load()*int64(unsafe.Sizeof(comb{})+unsafe.Sizeof(*comb{}.entries)) + cachedLarge.Load()*int64(unsafe.Sizeof(largeComb{}))
 }
 
 // combCache is shared by all threads.
@@ -86,7 +86,7 @@ func (m *Machine) findCombs(terms []*Term) (others []*Term) {
 			t.comb = m.combs.setOf(&t.Point).find(&t.Point)
 		}
 		if t.comb != nil {
-			prefetch(unsafe.Pointer(&t.comb.key))
+			prefetch(unsafe.Pointer(t.comb))
 		}
 	}
 	others = terms[:0]

@@ -13,6 +13,7 @@ const (
 	pointWindow = 5
 	baseWindow  = 7
 	wideWindow  = 11
+	widerWindow = 15
 	// halfBits is the least L that holds either half of a split scalar.
 	halfBits     = 130
 	pointWindows = halfBits / pointWindow
@@ -24,6 +25,7 @@ var (
 	pointLadder = ladder{pointWindow, pointWindows}
 	baseLadder  = ladder{baseWindow, baseWindows}
 	wideLadder  = ladder{wideWindow, wideWindows}
+	widerLadder = ladder{widerWindow, (halfBits + widerWindow - 1) / widerWindow}
 )
 
 // digits holds each lane's v, with a whole number of windows in each word.

@@ -2,6 +2,7 @@ package lanes
 
 import (
 	"sync"
+	"sync/atomic"
 
 	"golang.org/x/sys/cpu"
 )
@@ -36,9 +37,10 @@ type Target struct {
 
 	built sync.Once
 	base  *baseTable
-	wide  wideTable
-	hints *hints
-	combs *combCache
+	// widest is the table of G for public scalars.
+	widest atomic.Pointer[publicTable]
+	hints  *hints
+	combs  *combCache
 }
 
 // Targets lists the fastest first.

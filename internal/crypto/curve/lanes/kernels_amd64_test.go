@@ -167,3 +167,18 @@ func TestWideTable(t *testing.T) {
 		}
 	})
 }
+
+// The table has too many entries to check each by the model.
+func TestWiderTable(t *testing.T) {
+	eachTarget(t, func(t *testing.T, m *Machine) {
+		power, table := modelG, m.makePublicTable(widerLadder).wide
+		require.Len(t, table, widerLadder.windows*widerLadder.multiples())
+		for row := range slices.Chunk(table, widerLadder.multiples()) {
+			for i := 0; i < len(row); i += 1 + i/16 {
+				require.Equal(t, power.times(modular.Small(uint64(2*i+1))), model(row[i]))
+			}
+			require.Equal(t, power.times(modular.Small(uint64(2*len(row)-1))), model(row[len(row)-1]))
+			power = power.times(modular.Small(1 << widerWindow))
+		}
+	})
+}

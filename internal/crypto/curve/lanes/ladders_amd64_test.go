@@ -35,7 +35,7 @@ func TestSplitFitsAndAddsUp(t *testing.T) {
 	for i := range int64(81) {
 		scalars = append(scalars, withLambda(big.NewInt(i/9-4), big.NewInt(i%9-4)))
 	}
-	for _, l := range []ladder{pointLadder, baseLadder, wideLadder} {
+	for _, l := range []ladder{pointLadder, baseLadder, wideLadder, widerLadder} {
 		length := l.window * l.windows
 		spelled := func(v modular.Int) *big.Int {
 			n := toBig(v)
@@ -84,6 +84,7 @@ func bothLayouts(t *testing.T, test func(t *testing.T, m *Machine, count int)) {
 func TestTheFixedBaseLadderMeetsEveryException(t *testing.T) {
 	t.Run("secret", func(t *testing.T) { steerFixedBase(t, baseLadder) })
 	t.Run("public", func(t *testing.T) { steerFixedBase(t, wideLadder) })
+	t.Run("public and busy", func(t *testing.T) { steerFixedBase(t, widerLadder) })
 }
 
 func steerFixedBase(t *testing.T, l ladder) {
@@ -98,12 +99,15 @@ func steerFixedBase(t *testing.T, l ladder) {
 	}
 	bothLayouts(t, func(t *testing.T, m *Machine, count int) {
 		seen := map[string]bool{}
+		if l == widerLadder {
+			m.publicTable = m.makePublicTable(l)
+		}
 		for _, k := range scalars {
 			kG := modelG.times(k)
 			for _, start := range []model{{}, kG, kG.negated(), modelG} {
 				sums := make([]*Sum, count)
 				for i := range sums {
-					sums[i] = &Sum{Base: k, PublicBase: l == wideLadder, Count: 1, Terms: [2]Term{{value: start.point()}}}
+					sums[i] = &Sum{Base: k, PublicBase: l != baseLadder, Count: 1, Terms: [2]Term{{value: start.point()}}}
 				}
 				met := observe(t, m, func() { m.addBase(sums) })
 				require.Len(t, met, 2)

@@ -47,6 +47,7 @@ func (s *Sum) total() *point { return &s.Terms[0].value }
 type Machine struct {
 	*Target
 	*registers
+	*publicTable
 	terms, scaled, combed        []*Term
 	unknown, repeated            []*Term
 	paired, based, public, moved []*Sum
@@ -77,18 +78,21 @@ type registers struct {
 // NewMachine must be called only if the target is Supported.
 func (t *Target) NewMachine() *Machine {
 	t.built.Do(func() {
-		t.base, t.wide, t.hints = t.makeBaseTable(), t.makeWideTable(&generator, wideLadder), new(hints)
-		t.combs = new(combCache)
+		t.base, t.hints, t.combs = t.makeBaseTable(), new(hints), new(combCache)
+		t.widest.Store(t.makePublicTable(wideLadder))
 	})
 	return t.newMachine()
 }
 
-func (t *Target) newMachine() *Machine { return &Machine{Target: t, registers: aligned[registers]()} }
+func (t *Target) newMachine() *Machine {
+	return &Machine{Target: t, registers: aligned[registers](), publicTable: t.widest.Load()}
+}
 
 // Run computes the sums. Each stage fills its lanes from all the sums that need it.
 func (m *Machine) Run(sums []Sum) {
 	m.terms, m.scaled, m.combed, m.public = m.terms[:0], m.scaled[:0], m.combed[:0], m.public[:0]
 	m.compared = m.compared[:0]
+	m.publicTable = m.widest.Load()
 	m.paired, m.based, m.moved, m.totals = m.paired[:0], m.based[:0], m.moved[:0], m.totals[:0]
 	for i := range sums {
 		for t := range sums[i].Count {

@@ -22,12 +22,22 @@ type packed [8]vector
 // fetchAhead is how many windows early an entry is asked for. A processor drops hints beyond about twenty.
 const fetchAhead = 1
 
-func (t *Target) makeWideTable(of *point, l ladder) wideTable {
+// publicTable is G's wideTable, with the ladder that reads it.
+type publicTable struct {
+	wide      wideTable
+	wideSteps ladder
+}
+
+// Widen makes a table of 9 MB, with which a public multiple of G takes 18 additions. It takes about a tenth of a second,
+// in which machines may go on running.
+func (t *Target) Widen() { t.widest.Store(t.makePublicTable(widerLadder)) }
+
+func (t *Target) makePublicTable(l ladder) *publicTable {
 	table := make(wideTable, l.windows*l.multiples())
-	t.multiplesOf(of, l, func(window, i int, p *point) {
+	t.multiplesOf(&generator, l, func(window, i int, p *point) {
 		table[window*l.multiples()+i] = p.entry()
 	})
-	return table
+	return &publicTable{table, l}
 }
 
 // addWideRows is addRows for public digits.
@@ -38,9 +48,10 @@ func (m *Machine) addWideRows(halves int) {
 	for h := range halves {
 		m.locate(&m.fetched[h], &m.publicDigits[h])
 	}
-	for w := -fetchAhead; w < wideWindows; w++ {
+	windows := m.wideSteps.windows
+	for w := -fetchAhead; w < windows; w++ {
 		for h := range halves {
-			if next := w + fetchAhead; next < wideWindows {
+			if next := w + fetchAhead; next < windows {
 				for _, at := range m.fetched[h][next][:m.width] {
 					prefetch(unsafe.Pointer(&m.wide[uint32(at)]))
 				}
@@ -68,13 +79,18 @@ func (m *Machine) fetch(out *points, at *vector) {
 
 // locate turns each digit into the index of its entry, with its sign in the top bit.
 func (m *Machine) locate(to *[wideWindows]vector, d *digits) {
-	const multiples, perWord = 1 << (wideWindow - 1), 64 / wideWindow
-	for w := range to {
-		first, down := uint64(w)*multiples, w%perWord*wideWindow
-		for l, bits := range d[w/perWord][:m.width] {
-			bits >>= down
-			positive := bits >> (wideWindow - 1) & 1
+	of := m.wideSteps
+	multiples, top, word, down := uint64(of.multiples()), uint(of.window-1)%64, 0, uint(0)
+	for w := range of.windows {
+		if down+uint(of.window) > 64 {
+			word, down = word+1, 0
+		}
+		first := uint64(w) * multiples
+		for l, bits := range d[word][:m.width] {
+			bits >>= down % 64
+			positive := bits >> top & 1
 			to[w][l] = positive<<63 | first | (bits^(positive-1))&(multiples-1) // a negative digit counts down
 		}
+		down += uint(of.window)
 	}
 }
