@@ -40,7 +40,7 @@ At most 2,048 are kept, which is 64 MiB, and one that is still in use is never p
 | --- | --- |
 | [Affine additions](combs-affine.patch) again, with AVX2's addends packed into whole cache lines | A signature took 4.70 for 4.88 in batches of 16, and 4.22 for 4.71 in batches of 32. IFMA was slower in both. A Step has about 16 to 20, so the inversions eat the gain |
 | XYZZ in the combs | Its doubling takes 235 ns against 213, which leaves 7% on AVX2 and 2% on IFMA. A peer can also steer a comb into an exception, so it would need a second path |
-| [Hashing two messages at once](paired-hashes.patch), which needs `go generate` | A commitment's digests took 12% less, and its template 5% more. A visit to a channel did not move. We had guessed 35%, but this processor's SHA unit is nearly busy with one. It was not tried on Zen |
+| Hashing two messages at once | A commitment's digests took 12% less, and its template 5% more. A visit to a channel did not move. We had guessed 35%, but this processor's SHA unit is nearly busy with one. On Zen it gains, and was [taken up later](the-payment-path.md) |
 | A kernel that gathers a comb's entries | 8.50 for 8.53. We had blamed stalls between scalar stores and vector loads |
 | Montgomery multiplication written out in Go | 72 ns for 80, for a second copy of the loop |
 

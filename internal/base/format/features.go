@@ -19,6 +19,12 @@ const (
 	UnsoundReports Feature = 10
 )
 
+// The payment path.
+const (
+	// JointMail stores all of a Step's letters and counters in one row.
+	JointMail Feature = 10
+)
+
 // The vault. A wallet that has one runs on one machine, and so always at Newest.
 const (
 	// CheckedPasses stores which entries of a wallet's vault come from reads that are known to have succeeded.

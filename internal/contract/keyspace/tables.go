@@ -187,7 +187,7 @@ var (
 var (
 	MailCounters  = local("mc") // the other group
 	MailOverrides = local("me") // the other group
-	MailLetters   = local("ml") // the other group, the number of the first letter
+	MailLetters   = local("ml") // the other group and the number of the first letter, or 0xffff and a serial number
 	HeldLetters   = local("Mh") // serial number
 	RelayMarks    = local("Mr") // the group that relays, the group that sent to it
 

@@ -65,9 +65,10 @@ func init() {
 
 // link is the traffic with one group, both ways.
 type link struct {
-	peer   group.Index
-	stored counters
-	past   past
+	peer group.Index
+	// stored is what a new leader would find, and filed what the link's own row has of that.
+	stored, filed counters
+	past          past
 	// leisure is zero on a link with the control group, whose letters have deadlines.
 	leisure   time.Duration
 	waryUntil time.Time
@@ -86,8 +87,8 @@ type link struct {
 	repeats int
 	// overdueAt is when the last that was sent would call for a poll.
 	overdueAt time.Time
-	// bundles holds where each stored bundle begins, and bundled where the last one ends.
-	bundles []uint64
+	// bundled is where the last of the bundles ends.
+	bundles []storedBundle
 	bundled uint64
 	// unsaved holds what is to be stored for the letters after that.
 	unsaved bundle
@@ -102,7 +103,7 @@ type link struct {
 	room struct {
 		queue   [6][]byte
 		unsaved [2][]byte
-		bundles [6]uint64
+		bundles [6]storedBundle
 	}
 }
 
@@ -121,7 +122,7 @@ func (l *link) end() uint64 { return l.acked + uint64(len(l.queue)) }
 // endOfBundle is where the stored bundle at index i ends.
 func (l *link) endOfBundle(i int) uint64 {
 	if i+1 < len(l.bundles) {
-		return l.bundles[i+1]
+		return l.bundles[i+1].first
 	}
 	return l.bundled
 }

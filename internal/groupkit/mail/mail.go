@@ -11,14 +11,11 @@ package mail
 
 import (
 	"bytes"
-	"encoding/binary"
 	"fmt"
-	"slices"
 	"time"
 
 	"harborlane.example/spliced/internal/base/codec"
 	"harborlane.example/spliced/internal/contract/group"
-	"harborlane.example/spliced/internal/contract/keyspace"
 	"harborlane.example/spliced/internal/contract/slot"
 	"harborlane.example/spliced/internal/sys/prefetch"
 )
@@ -26,36 +23,6 @@ import (
 // pruneDelay is how long acknowledged letters wait for a Step that writes anyway. A crash in that
 // time only repeats them.
 const pruneDelay = 2 * time.Second
-
-// keptBytes is the most room that a Box keeps for encoding the next bundle.
-const keptBytes = 64 << 10
-
-// key is good until the next is made.
-func (b *Box) key(prefix string, peer group.Index) []byte {
-	return binary.BigEndian.AppendUint16(append(b.keyRoom[:0], prefix...), uint16(peer))
-}
-
-func (b *Box) letterKey(peer group.Index, number uint64) []byte {
-	return binary.BigEndian.AppendUint64(b.key(keyspace.MailLetters, peer), number)
-}
-
-// counters is the stored state of a link, apart from its letters.
-type counters struct {
-	// Oldest is the number of the first letter still stored. Expected is that of the next to come in.
-	Oldest, Expected uint64
-}
-
-func (c *counters) Walk(w *codec.Walker) {
-	codec.Number(w, &c.Oldest)
-	codec.Number(w, &c.Expected)
-}
-
-// bundle is the letters of one Step to one group. It is stored under the number of the first.
-type bundle [][]byte
-
-func (b *bundle) Walk(w *codec.Walker) {
-	codec.List(w, b, func(letter *[]byte, w *codec.Walker) { codec.Bytes(w, letter) })
-}
 
 // Box is one group's end of all its links.
 type Box struct {
@@ -71,6 +38,7 @@ type Box struct {
 	busy []errand
 	// wrote says that this Step has a record in any case.
 	wrote bool
+	joint jointRows
 	// dir and mover are nil on a node whose slots cannot move.
 	dir             *slot.Directory
 	mover           Mover
@@ -98,24 +66,7 @@ type errand struct {
 // Open loads a group's unacknowledged letters. The next Flush repeats them.
 func Open(env group.Env) *Box {
 	b := &Box{env: env}
-	// The three tables share their first byte, and counters sort before letters.
-	env.Scan([]byte(keyspace.MailCounters[:1]), nil, func(key, value []byte) bool {
-		l := b.touch(group.Index(binary.BigEndian.Uint16(key[2:])))
-		if string(key[:2]) == keyspace.MailOverrides {
-			l.past.stored = *codec.Stored[overrides](value)
-			return true
-		}
-		if string(key[:2]) == keyspace.MailLetters {
-			l.queue = append(l.queue, *codec.Stored[bundle](value)...)
-			l.bundles, l.bundled = append(l.bundles, l.bundled), l.end()
-			return true
-		}
-		l.stored = *codec.Stored[counters](value)
-		l.acked, l.bundled, l.expected = l.stored.Oldest, l.stored.Oldest, l.stored.Expected
-		// What was on its way to the last leader is gone, so ask for it without waiting for a poll.
-		l.missing = true
-		return true
-	})
+	b.load()
 	b.overrides = env.Overrides()
 	for _, e := range b.busy {
 		e.link.past.begin(b.overrides, e.link.end(), b.newEra())
@@ -262,6 +213,7 @@ func Letters(m *group.Message) [][]byte {
 // which it needs another Step, or the zero time.
 func (b *Box) Flush() (wake time.Time) {
 	now := b.env.Now()
+	b.beginSaving()
 	for i := 0; i < len(b.busy); {
 		e := &b.busy[i]
 		if !e.at.After(now) || e.prunable && b.wrote {
@@ -274,6 +226,7 @@ func (b *Box) Flush() (wake time.Time) {
 		wake = group.Sooner(wake, e.at)
 		i++
 	}
+	wake = group.Sooner(wake, b.endSaving(now))
 	b.wrote, b.stubs = false, b.stubs[:0]
 	return wake
 }
@@ -295,32 +248,6 @@ func (b *Box) retire(i int) {
 	b.busy[i].link.busy = false
 	b.busy[last].link.errand = i
 	b.busy[i], b.busy = b.busy[last], b.busy[:last]
-}
-
-func (b *Box) save(l *link) {
-	if l.past.unsaved {
-		l.past.unsaved = false
-		b.env.Put(b.key(keyspace.MailOverrides, l.peer), codec.Marshal(&l.past.stored))
-	}
-	if len(l.unsaved) > 0 {
-		value := b.record.Flatten(&l.unsaved)
-		b.env.Create(b.letterKey(l.peer, l.bundled), value)
-		l.bundles, l.bundled = append(l.bundles, l.bundled), l.end()
-		l.unsaved = slices.Delete(l.unsaved, 0, len(l.unsaved))
-		if len(value) > keptBytes {
-			b.record, l.unsaved = codec.Walker{}, nil
-		}
-	}
-	current, pruned := counters{Oldest: l.stored.Oldest, Expected: l.expected}, 0
-	for ; pruned < len(l.bundles) && l.endOfBundle(pruned) <= l.acked; pruned++ {
-		b.env.Delete(b.letterKey(l.peer, l.bundles[pruned]))
-		current.Oldest = l.endOfBundle(pruned)
-	}
-	l.bundles, l.pruneAt = slices.Delete(l.bundles, 0, pruned), time.Time{}
-	if current != l.stored {
-		l.stored = current
-		b.env.Put(b.key(keyspace.MailCounters, l.peer), b.record.Flatten(&l.stored))
-	}
 }
 
 func (b *Box) post(to group.Index, p *packet) {

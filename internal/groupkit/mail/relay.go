@@ -3,7 +3,6 @@ package mail
 import (
 	"harborlane.example/spliced/internal/base/codec"
 	"harborlane.example/spliced/internal/contract/group"
-	"harborlane.example/spliced/internal/contract/keyspace"
 	"harborlane.example/spliced/internal/contract/slot"
 )
 
@@ -114,23 +113,6 @@ func (b *Box) divide(letter slot.Divisible, first origin, r numbered, handle fun
 
 func (b *Box) relay(to group.Index, first origin, r numbered) {
 	b.Send(to, &relayed{Received: r, Origin: first, Era: b.links[r.From].past.era()})
-}
-
-// StoreInFull rewrites the unacknowledged letters without stubs, since the rows that those refer to are about to
-// leave the group.
-func (b *Box) StoreInFull() {
-	for _, l := range b.links {
-		if l == nil || len(l.bundles)+len(l.unsaved) == 0 {
-			continue
-		}
-		for _, first := range l.bundles {
-			b.env.Delete(b.letterKey(l.peer, first))
-		}
-		l.bundles, l.bundled, l.unsaved = l.bundles[:0], l.acked, append(l.unsaved[:0], l.queue...)
-		l.stored = counters{Oldest: l.acked, Expected: l.expected}
-		b.env.Put(b.key(keyspace.MailCounters, l.peer), b.record.Flatten(&l.stored))
-		b.save(l)
-	}
 }
 
 // BlankStubs takes the place of Rederive in a group that has none of the rows that its stubs refer to.

@@ -22,7 +22,9 @@ func EachStored(rows group.Reader, visit func(body any)) {
 			for r, is := body.(*relayed); is; r, is = body.(*relayed) {
 				body = readable(codec.Unpack(r.Received.Letter))
 			}
-			visit(body)
+			if _, heads := body.(*heading); !heads {
+				visit(body)
+			}
 		}
 		return true
 	})

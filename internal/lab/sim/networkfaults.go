@@ -11,6 +11,7 @@ import (
 	"harborlane.example/spliced/internal/contract/group"
 	"harborlane.example/spliced/internal/contract/keyspace"
 	"harborlane.example/spliced/internal/groupkit/feed"
+	"harborlane.example/spliced/internal/groupkit/mail"
 	"harborlane.example/spliced/internal/groups/shard"
 	"harborlane.example/spliced/internal/network/route"
 )
@@ -67,7 +68,7 @@ func (w *network) noteRecord(l *life, change *core.Change) {
 	for _, e := range change.Entries {
 		w.must(store.EachWrite(e.Data, func(key, _ []byte) {
 			table := keyspace.TableOf(key)
-			relevant = relevant || table != nil && slices.Contains([]string{keyspace.Relays, keyspace.PaymentParts, keyspace.PaidParts, keyspace.MailCounters}, table.Prefix)
+			relevant = relevant || mail.HoldsCounters(key) || table != nil && slices.Contains([]string{keyspace.Relays, keyspace.PaymentParts, keyspace.PaidParts}, table.Prefix)
 		}))
 	}
 	if !relevant {
