@@ -16,7 +16,7 @@ func (g *guarded) Put(key, value []byte)    { g.Env.Put(declared(key), value) }
 func (g *guarded) Create(key, value []byte) { g.Env.Create(declared(key), value) }
 
 func declared(key []byte) []byte {
-	if (len(key) < 2 || !shortPrefixes[key[0]][key[1]]) && TableOf(key) == nil {
+	if !byteOfTable[key[0]] && (len(key) < 2 || !shortPrefixes[key[0]][key[1]]) && TableOf(key) == nil {
 		panic(fmt.Sprintf("the key %q belongs to no table of package keyspace", key))
 	}
 	return key

@@ -37,8 +37,11 @@ type Table struct {
 // tables is indexed by the first byte of the prefix. Longer prefixes come first.
 var tables [256][]*Table
 
-// shortPrefixes says, by a key's first two bytes, that they show it to be in a table. It spares each write a search.
-var shortPrefixes [256][256]bool
+// These say that a key's first byte, or its first two, show it to be in a table. They spare each write a search.
+var (
+	byteOfTable   [256]bool
+	shortPrefixes [256][256]bool
+)
 
 func owned(prefix string, owner ownerRule) string { return add(prefix, Owned, owner) }
 func shared(prefix string) string                 { return add(prefix, Shared, nil) }
@@ -48,10 +51,11 @@ func add(prefix string, class Class, owner ownerRule) string {
 	if t := TableOf([]byte(prefix)); t != nil && t.Prefix == prefix {
 		panic(fmt.Sprintf("two tables have the prefix %q", prefix))
 	}
-	for second := range 256 {
-		if len(prefix) == 1 || len(prefix) == 2 && int(prefix[1]) == second {
-			shortPrefixes[prefix[0]][second] = true
-		}
+	switch len(prefix) {
+	case 1:
+		byteOfTable[prefix[0]] = true
+	case 2:
+		shortPrefixes[prefix[0]][prefix[1]] = true
 	}
 	list := &tables[prefix[0]]
 	*list = append(*list, &Table{Prefix: prefix, Class: class, Rows: map[byte]any{}, owner: owner})

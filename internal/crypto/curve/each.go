@@ -36,7 +36,11 @@ func (p *TaskPanic) Unwrap() error {
 //
 // Coroutines are shared by the whole process, so the caller must not be locked to its thread or be
 // inside a testing/synctest bubble.
-func (b *Batch) Each(n int, task func(i int)) {
+func (b *Batch) Each(n int, task func(i int)) { b.EachResuming(n, task, nil) }
+
+// EachResuming is Each, but tells resuming which tasks are about to go on after a wait, so that it can load their memory.
+// That must not keep the list. It is not told of a lone task.
+func (b *Batch) EachResuming(n int, task func(i int), resuming func(tasks []int)) {
 	if n <= 1 {
 		if n == 1 {
 			task(0)
@@ -81,6 +85,9 @@ func (b *Batch) Each(n int, task func(i int)) {
 		for _, w := range list.workers {
 			prefetch.Value(w)
 		}
+		if resuming != nil {
+			resuming(list.waitingTasks())
+		}
 		for i, w := range list.workers {
 			if i+1 < len(list.workers) {
 				list.workers[i+1].warm()
@@ -100,6 +107,17 @@ type taskList struct {
 	n, started int
 	// A finished worker leaves nil behind, so that a panic never stops one that was given back.
 	workers []*worker
+	waiting []int
+}
+
+func (l *taskList) waitingTasks() []int {
+	l.waiting = l.waiting[:0]
+	for _, w := range l.workers {
+		if w != nil {
+			l.waiting = append(l.waiting, w.task)
+		}
+	}
+	return l.waiting
 }
 
 var taskLists = sync.Pool{New: func() any { return new(taskList) }}
@@ -107,6 +125,7 @@ var taskLists = sync.Pool{New: func() any { return new(taskList) }}
 // worker is a coroutine that outlives its tasks, so that its stack is grown only once.
 type worker struct {
 	list  *taskList // nil once it has no task left
+	task  int       // in that list
 	next  func() (struct{}, bool)
 	yield func(struct{}) bool
 	stop  func()
@@ -193,8 +212,9 @@ func (w *worker) serve(yield func(struct{}) bool) {
 	for {
 		for w.list.started < w.list.n {
 			w.list.batch.pause()
+			w.task = w.list.started
 			w.list.started++
-			w.list.task(w.list.started - 1)
+			w.list.task(w.task)
 		}
 		w.list = nil
 		if !yield(struct{}{}) {

@@ -8,6 +8,7 @@ import (
 	"harborlane.example/spliced/internal/contract/keyspace"
 	"harborlane.example/spliced/internal/contract/op"
 	"harborlane.example/spliced/internal/contract/slot"
+	"harborlane.example/spliced/internal/sys/flatmap"
 )
 
 // The two halves of a payment are booked in different slots, and an override can take back just one. So each slot has a row
@@ -15,9 +16,12 @@ import (
 
 // clearingRow is one of those, with a sum for each period.
 type clearingRow struct {
-	Sums  op.Clearings
-	key   []byte
-	dirty bool
+	Sums op.Clearings
+	// room is where Sums usually lies, so that a row is one cache line.
+	room          [1]op.Clearing
+	slot          slot.Slot
+	loaded, dirty bool
+	_             [12]byte
 }
 
 func (r *clearingRow) Walk(w *codec.Walker) {
@@ -32,40 +36,51 @@ func (r *clearingRow) Walk(w *codec.Walker) {
 	})
 }
 
+// clearingPage has the rows of some slots in a row. A shard's slots lie together.
+type clearingPage [8]clearingRow
+
 // clearing has the rows that have been read.
 type clearing struct {
-	slots   map[slot.Slot]*clearingRow
-	staying *clearingRow
+	pages   flatmap.Map[slot.Slot, *clearingPage] // by the first slot
+	staying clearingRow
 	dirty   []*clearingRow
+	key     [8]byte
 }
 
-func (f *Feed) loadClearing(key []byte) *clearingRow {
-	row := new(clearingRow)
-	if data := f.env.Get(key); data != nil {
-		codec.StoredIn(data, row)
+// keyOf is good until the next call.
+func (cl *clearing) keyOf(row *clearingRow) []byte {
+	if row == &cl.staying {
+		return append(cl.key[:0], keyspace.GroupClearing...)
 	}
-	row.key = key
+	return binary.BigEndian.AppendUint16(append(cl.key[:0], keyspace.SlotClearing...), uint16(row.slot))
+}
+
+func (f *Feed) loaded(row *clearingRow) *clearingRow {
+	if !row.loaded {
+		if data := f.env.Get(f.clearing.keyOf(row)); data != nil {
+			codec.StoredIn(data, row)
+		}
+		row.loaded, row.Sums = true, append(row.room[:0], row.Sums...)
+	}
 	return row
 }
 
-func (f *Feed) staying() *clearingRow {
-	if f.clearing.staying == nil {
-		f.clearing.staying = f.loadClearing([]byte(keyspace.GroupClearing))
-	}
-	return f.clearing.staying
-}
+func (f *Feed) staying() *clearingRow { return f.loaded(&f.clearing.staying) }
 
 // Clear counts money that has entered a slot, or left it if that is negative. Flush must follow in the same Step.
 func (f *Feed) Clear(at slot.Slot, c op.Clearing) {
 	if c.Amount == 0 {
 		return
 	}
-	row := f.clearing.slots[at]
-	if row == nil {
-		row = f.loadClearing(binary.BigEndian.AppendUint16([]byte(keyspace.SlotClearing), uint16(at)))
-		f.clearing.slots[at] = row
+	within := at % slot.Slot(len(clearingPage{}))
+	page := f.clearing.pages.Get(at - within)
+	if page == nil {
+		page = new(clearingPage)
+		f.clearing.pages.Set(at-within, page)
 	}
-	f.clearing.add(row, c)
+	row := &page[within]
+	row.slot = at
+	f.clearing.add(f.loaded(row), c)
 }
 
 // ClearSums is Clear for the sums that stay with the group. An amount of zero only notes the period.
@@ -82,7 +97,7 @@ func (cl *clearing) add(row *clearingRow, c op.Clearing) {
 func (f *Feed) flushClearing() {
 	for _, row := range f.clearing.dirty {
 		row.dirty = false
-		f.env.Put(row.key, f.record.Flatten(row))
+		f.env.Put(f.clearing.keyOf(row), f.record.Flatten(row))
 	}
 	f.clearing.dirty = f.clearing.dirty[:0]
 }

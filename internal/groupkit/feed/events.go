@@ -14,7 +14,6 @@ import (
 	"harborlane.example/spliced/internal/contract/group"
 	"harborlane.example/spliced/internal/contract/keyspace"
 	"harborlane.example/spliced/internal/contract/op"
-	"harborlane.example/spliced/internal/contract/slot"
 )
 
 const (
@@ -62,7 +61,7 @@ type Feed struct {
 
 // Open resumes a group's Feed.
 func Open(env group.Env) *Feed {
-	f := &Feed{env: env, clearing: clearing{slots: map[slot.Slot]*clearingRow{}}}
+	f := &Feed{env: env}
 	if data := env.Get(nextKey); data != nil {
 		f.next = binary.BigEndian.Uint64(data)
 	}

@@ -29,7 +29,7 @@ func (s *shard) warmEvents(events []any) {
 	for _, event := range events {
 		switch e := event.(type) {
 		case *peer.Received:
-			prefetch.Behind(e.Link)
+			s.byLink.Prefetch(e.Link)
 			prefetch.Slice(e.Messages)
 		case *group.Message:
 			s.box.PrefetchLink(e)
@@ -38,7 +38,7 @@ func (s *shard) warmEvents(events []any) {
 	for _, event := range events {
 		switch e := event.(type) {
 		case *peer.Received:
-			s.peers[e.Link.Peer()].prefetch()
+			s.linked(e.Link).prefetch()
 			for _, m := range e.Messages {
 				prefetch.Behind(m)
 			}
@@ -50,11 +50,17 @@ func (s *shard) warmEvents(events []any) {
 
 // warmInput is for the channels that the messages of some peers, and the letters among some arrivals, are about.
 func (s *shard) warmInput(peers []*remote, arrivals []arrival) {
-	const fewChannels = 4 // of one peer, whose messages may be about any of them
+	for _, a := range arrivals {
+		if a.mail != nil {
+			for _, letter := range mail.Letters(a.mail) {
+				s.table.byAlias.Prefetch(htlcswitch.ChannelOf(letter))
+			}
+		}
+	}
 	list := s.warming
 	for _, r := range peers {
 		if len(r.unread) != 1 || !onlyAsks(r.unread[0]) {
-			list = append(list, r.channels[:min(len(r.channels), fewChannels)]...)
+			list = append(list, r.likelyChannels()...)
 		}
 	}
 	for _, a := range arrivals {
@@ -66,6 +72,25 @@ func (s *shard) warmInput(peers []*remote, arrivals []arrival) {
 				list = append(list, e)
 			}
 		}
+	}
+	s.warm(list)
+	s.warming = emptied(list)
+}
+
+// likelyChannels are the first few, since a peer's messages may be about any.
+func (r *remote) likelyChannels() []*entry {
+	const few = 4
+	return r.channels[:min(len(r.channels), few)]
+}
+
+// warmWaiting is for the peers whose reading has waited for the curve, and is about to go on.
+func (s *shard) warmWaiting(indexes []int) {
+	list := s.warming
+	for _, i := range indexes {
+		s.readingNow[i].prefetch()
+	}
+	for _, i := range indexes {
+		list = append(list, s.readingNow[i].likelyChannels()...)
 	}
 	s.warm(list)
 	s.warming = emptied(list)

@@ -19,6 +19,7 @@ func (s *shard) Release() bool {
 		r := s.peers[id]
 		if r.link != nil {
 			links = append(links, r.link)
+			s.byLink.Take(r.link)
 			s.admitter.disconnect(r)
 			s.evictor.links--
 		}

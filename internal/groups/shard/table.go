@@ -12,6 +12,7 @@ import (
 	"harborlane.example/spliced/internal/contract/op"
 	"harborlane.example/spliced/internal/groups/recovery/channels"
 	"harborlane.example/spliced/internal/protocol/channel"
+	"harborlane.example/spliced/internal/sys/flatmap"
 )
 
 // entry is a channel with the shard's notes on it.
@@ -47,7 +48,7 @@ type entry struct {
 type table struct {
 	// ordered is in order of alias.
 	ordered []*entry
-	byAlias map[ln.ShortID]*entry
+	byAlias flatmap.Map[ln.ShortID, *entry]
 	// active is in order of alias up to sorted.
 	active []*entry
 	sorted int
@@ -60,7 +61,7 @@ type table struct {
 	load func(ln.ShortID)
 }
 
-func newTable() table { return table{byAlias: map[ln.ShortID]*entry{}, idle: newIdleIndex()} }
+func newTable() table { return table{idle: newIdleIndex()} }
 
 func compareAlias(e *entry, alias ln.ShortID) int { return cmp.Compare(e.alias, alias) }
 
@@ -104,7 +105,8 @@ func (t *table) Add(c *channel.Channel, r *remote) *entry {
 func (t *table) Enter(e *entry) {
 	e.gone, e.isEvicted, e.isActive = false, false, false
 	at, _ := slices.BinarySearchFunc(t.ordered, e.alias, compareAlias)
-	t.ordered, t.byAlias[e.alias] = slices.Insert(t.ordered, at, e), e
+	t.ordered = slices.Insert(t.ordered, at, e)
+	t.byAlias.Set(e.alias, e)
 	e.remote.channels = append(e.remote.channels, e)
 	t.Touch(e)
 }
@@ -123,7 +125,7 @@ func (t *table) Remove(e *entry) {
 		t.sorted = len(t.active)
 	}
 	t.ordered, e.remote.channels = withoutSorted(t.ordered, e), without(e.remote.channels, e)
-	delete(t.byAlias, e.Alias)
+	t.byAlias.Take(e.Alias)
 	t.idle.remove(e)
 	e.gone = true
 }
@@ -143,7 +145,7 @@ func (t *table) DropReleased() {
 	gone := func(e *entry) bool { return e.gone }
 	for _, e := range t.ordered {
 		if e.gone {
-			delete(t.byAlias, e.Alias)
+			t.byAlias.Take(e.Alias)
 			t.idle.remove(e)
 		}
 	}
@@ -155,15 +157,15 @@ func (t *table) DropReleased() {
 func (t *table) Len() int { return len(t.ordered) }
 
 // Loaded returns a channel if it is in memory, or nil.
-func (t *table) Loaded(alias ln.ShortID) *entry { return t.byAlias[alias] }
+func (t *table) Loaded(alias ln.ShortID) *entry { return t.byAlias.Get(alias) }
 
 // Get returns a channel that the caller will only read, or nil.
 func (t *table) Get(alias ln.ShortID) *entry {
-	if e := t.byAlias[alias]; e != nil {
+	if e := t.byAlias.Get(alias); e != nil {
 		return e
 	}
 	t.load(alias)
-	return t.byAlias[alias]
+	return t.byAlias.Get(alias)
 }
 
 // Use returns a channel that is about to be given an input, or nil.

@@ -51,12 +51,6 @@ func newDraft() *draft {
 	return d
 }
 
-// resumed is for the end of a wait, in which other channels and the curve's tables have had the cache.
-func (s *State) resumed(d *draft) {
-	prefetch.Value(s)
-	prefetch.Value(d)
-}
-
 func (d *draft) release() {
 	d.fundings, d.on, d.keys, d.sigs, d.htlcs = d.fundings[:0], d.on[:0], d.keys[:0], d.sigs[:0], d.htlcs[:0]
 	drafts.Put(d)

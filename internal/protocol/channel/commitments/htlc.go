@@ -40,12 +40,13 @@ type Add struct {
 // HTLC is a payment from its addition until its removal is irrevocable. The caller may change only
 // Preimage, ClaimedAt, AddedAt, Sound, Unblinded, Delayed and Retaken, and give back a lost Onion.
 //
-// A pass over all HTLCs reads only the first passSize bytes of each, which end inside Add.
+// A pass over all HTLCs reads only the first passSize bytes of each, which end inside Add. The whole is five cache lines,
+// so the allocator aligns it to them.
 type HTLC struct {
 	shortHash [20]byte
 	// ClaimedAt is for the height at which the caller resolved it. It is not stored.
 	ClaimedAt int32
-	saved     savedHTLC
+	savedEnd  end
 	// addSeq counts in the log of the side that offered it, and removeSeq in the other's.
 	addSeq, removeSeq uint64
 	ID                uint64
@@ -63,6 +64,7 @@ type HTLC struct {
 	removal  removal
 	// fulfilled says that the outcome has a preimage.
 	fulfilled bool
+	savedAdd  addition
 	Add
 	outcome htlc.Outcome
 	// Origin is the caller's name for an HTLC of ours.

@@ -24,7 +24,7 @@ func (s *State) Read(key, value []byte) {
 		id, _ := binary.Uvarint(key[1:])
 		h := s.Find(kind == peerEndKind, id)
 		codec.StoredIn(value, (*endRecord)(h))
-		h.saved.end.uncut = len(value) > 2*htlc.MaxReason
+		h.savedEnd.uncut = len(value) > 2*htlc.MaxReason
 	case txidsKind:
 		for _, id := range *codec.Stored[txidsRecord](value) {
 			s.addSigs(Signatures{TxID: id})
@@ -86,7 +86,7 @@ func (s *State) Restore(terms *Terms, host Host, current *Funding, get func(key 
 
 // StoredOnion returns an HTLC's onion, which the store keeps for as long as the HTLC is listed. get reads a key.
 func (h *HTLC) StoredOnion(get func(key []byte) []byte, prefix []byte) []byte {
-	if h.Onion != nil || h.saved.add != whole {
+	if h.Onion != nil || h.savedAdd != whole {
 		return h.Onion
 	}
 	return codec.Stored[addRecord](get(h.key().append(prefix, ownAddKind))).Onion
@@ -110,7 +110,7 @@ func (s *State) records() records {
 	fresh.saved, fresh.htlcs = saved{}, nil
 	for _, h := range s.htlcs {
 		unsaved := *h
-		unsaved.saved = savedHTLC{}
+		unsaved.savedEnd, unsaved.savedAdd = end{}, absent
 		fresh.htlcs = append(fresh.htlcs, &unsaved)
 	}
 	fresh.rewindRemovals()

@@ -158,7 +158,7 @@ type addRecord HTLC
 func (h *addRecord) Walk(w *codec.Walker) {
 	if w.Reading() {
 		h.walkToOnion(w, &h.Origin)
-		if h.saved.add == whole {
+		if h.savedAdd == whole {
 			codec.Bytes(w, &h.Onion)
 		}
 		return
@@ -168,13 +168,13 @@ func (h *addRecord) Walk(w *codec.Walker) {
 		onion = nil
 	}
 	h.walkToOnion(w, &origin)
-	if h.saved.add == whole {
+	if h.savedAdd == whole {
 		codec.Bytes(w, &onion)
 	}
 }
 
 func (h *addRecord) walkToOnion(w *codec.Walker, origin *[]byte) {
-	success, timeout, signed := h.Fees.Success != 0, h.Fees.Timeout != 0, h.saved.add == whole
+	success, timeout, signed := h.Fees.Success != 0, h.Fees.Timeout != 0, h.savedAdd == whole
 	success, timeout = success && signed, timeout && signed
 	deducted, described := h.ExtraFee != 0, !signed && h.Amount != 0
 	tagged := h.Source != ln.SourceTag{}
@@ -193,9 +193,9 @@ func (h *addRecord) walkToOnion(w *codec.Walker, origin *[]byte) {
 	if deducted {
 		codec.Number(w, &h.ExtraFee)
 	}
-	h.saved.add = originOnly
+	h.savedAdd = originOnly
 	if signed {
-		h.saved.add = whole
+		h.savedAdd = whole
 		h.walkFees(w, success, timeout)
 		h.walkTerms(w)
 	} else if described {
@@ -213,7 +213,7 @@ const unsignedSeq = 1 << 63
 func (h *addReader) Walk(w *codec.Walker) {
 	(*addRecord)(h).walkToOnion(w, &h.Origin)
 	w.SkipRest()
-	if h.saved.add == originOnly {
+	if h.savedAdd == originOnly {
 		h.addSeq, h.since = unsignedSeq+h.ID, unsignedSeq
 	}
 }
@@ -249,11 +249,11 @@ type end struct {
 	uncut bool
 }
 
-// endRecord holds h.saved.end, and a preimage only once.
+// endRecord holds h.savedEnd, and a preimage only once.
 type endRecord HTLC
 
 func (h *endRecord) Walk(w *codec.Walker) {
-	e := &h.saved.end
+	e := &h.savedEnd
 	isDecided, isLogged := e.removal == decided, e.removal == logged
 	w.Flags(&e.paid, &e.known, &isDecided, &isLogged, &h.outcome.Invoiced, &h.outcome.Split)
 	switch {

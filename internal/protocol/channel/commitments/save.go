@@ -45,6 +45,8 @@ type savedHTLC struct {
 	add addition
 }
 
+func (h *HTLC) saved() savedHTLC { return savedHTLC{h.savedEnd, h.savedAdd} }
+
 // addition is how much the store has of an HTLC's addition.
 type addition uint8
 
@@ -68,8 +70,8 @@ func (s *State) erase(match func(*HTLC) bool) {
 			return false
 		}
 		s.countOutput(h, -1)
-		if h.saved.add != absent {
-			s.saved.gone = append(s.saved.gone, goneHTLC{h.key(), h.saved.end != end{}})
+		if h.savedAdd != absent {
+			s.saved.gone = append(s.saved.gone, goneHTLC{h.key(), h.savedEnd != end{}})
 		}
 		return true
 	})
@@ -87,7 +89,7 @@ func (h *HTLC) lasting(signed cut) savedHTLC {
 		e.seq, e.removal = 0, notRemoved
 	}
 	// A disconnection rewrites nothing that a restart would take back in the same way, or it could make one very large record.
-	if stored := h.saved.end; stored.removal == logged && e == h.rewound(stored, signed) {
+	if stored := h.savedEnd; stored.removal == logged && e == h.rewound(stored, signed) {
 		e = stored
 	}
 	if !h.addedBy(signed) {
@@ -124,7 +126,7 @@ func (s *State) progressChanged() bool {
 func (s *State) Changed() bool {
 	signed := s.signed()
 	return s.next != s.saved.next || s.progressChanged() || len(s.saved.gone) > 0 ||
-		slices.ContainsFunc(s.htlcs, func(h *HTLC) bool { return h.lasting(signed) != h.saved })
+		slices.ContainsFunc(s.htlcs, func(h *HTLC) bool { return h.lasting(signed) != h.saved() })
 }
 
 // Save writes what has changed, under keys that go on from prefix with a letter from 'g' to 'v'. It
@@ -171,13 +173,13 @@ func (s *State) saveHTLCs(w *Writer) {
 	}
 	signed := s.signed()
 	for _, h := range s.htlcs {
-		was, now := h.saved, h.lasting(signed)
+		was, now := h.saved(), h.lasting(signed)
 		if was == now && h.Onion == nil {
 			continue
 		}
-		h.saved = now
+		h.savedEnd, h.savedAdd = now.end, now.add
 		switch was.add {
-		case h.saved.add:
+		case h.savedAdd:
 		case absent:
 			w.create(h.key().append(w.prefix, ownAddKind), (*addRecord)(h))
 		default:
@@ -187,10 +189,10 @@ func (s *State) saveHTLCs(w *Writer) {
 			h.Onion = nil // it will not be sent or passed on again
 		}
 		switch {
-		case h.saved.end == was.end:
+		case h.savedEnd == was.end:
 		case was.end == end{}:
 			w.create(h.key().append(w.prefix, ownEndKind), (*endRecord)(h))
-		case h.saved.end == end{}:
+		case h.savedEnd == end{}:
 			w.store.Delete(h.key().append(w.prefix, ownEndKind))
 		default:
 			w.put(h.key().append(w.prefix, ownEndKind), (*endRecord)(h))

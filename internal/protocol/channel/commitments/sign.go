@@ -77,7 +77,7 @@ func (s *State) Accept(offered []Signatures) error {
 	if err := s.verify(d, next, s.local.next); err != nil {
 		return fmt.Errorf("commitment %d: %w", next.number, err)
 	}
-	s.resumed(d)
+	prefetch.Value(d) // Other channels and the curve have had the cache.
 	s.held, s.local = next, points{current: s.local.next, next: d.point}
 	s.terms.announce(next.number + 1)
 	s.signedIDs.peer, s.revokedLast = s.nextIDs.peer, true
@@ -114,8 +114,7 @@ func (s *State) Revoke(secret curve.Scalar, next curve.Point) error {
 	scheme.QueuePoint(b, secret, &d.point)
 	if scheme == bolt3.DerivedKeys || bolt3.SchemeOf(next) == bolt3.DerivedKeys {
 		b.Wait()
-		s.resumed(d)
-		prefetch.Slice(s.revocations.Slots)
+		prefetch.Value(d)
 	}
 	if err := s.terms.checkAnnounced(s.latest.number+1, next, d.valid); err != nil {
 		return err
