@@ -25,7 +25,10 @@ func (s *shard) collect(channels []*entry) {
 		if s.stopping {
 			e.AbandonArrivals()
 		}
-		e.Drain(func(event events.Event) { s.act(e, event) })
+		e.Drain(func(event events.Event) {
+			s.act(e, event)
+			s.shared.Recycle(event)
+		})
 	}
 	if len(s.committed) > 0 {
 		s.htlcSwitch.Committed(s.committed)

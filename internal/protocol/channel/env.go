@@ -61,6 +61,7 @@ type Env struct {
 
 	key      [32]byte
 	past     pastRow
+	receipts receiptList
 	record   codec.Walker
 	writer   commitments.Writer
 	digester codec.Digester

@@ -73,7 +73,7 @@ func (b receiptBook) forks(since uint64) iter.Seq[*recovery.Fork] {
 }
 
 func (c *Channel) keepReceipts(removed []*commitments.HTLC) {
-	var list receiptList
+	list := c.env.receipts[:0]
 	for _, h := range removed {
 		if o := h.Outcome(); h.Incoming && o.Preimage != nil && (o.Invoiced || h.Source != ln.SourceTag{}) {
 			list = append(list, receipt{ID: h.ID, Preimage: *o.Preimage, Amount: h.Amount, Source: h.Source, Forwarded: !o.Invoiced})
@@ -81,7 +81,8 @@ func (c *Channel) keepReceipts(removed []*commitments.HTLC) {
 	}
 	if len(list) > 0 {
 		key := binary.BigEndian.AppendUint64(c.prefix(keyspace.Receipts), c.commits.AckedNumber())
-		c.env.Store.Create(key, c.env.record.Flatten(&list))
+		c.env.receipts = list
+		c.env.Store.Create(key, c.env.record.Flatten(&c.env.receipts))
 	}
 }
 
