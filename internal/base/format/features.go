@@ -23,6 +23,8 @@ const (
 const (
 	// JointMail stores all of a Step's letters and counters in one row.
 	JointMail Feature = 10
+	// AllowedRows stores a change of only a channel's allowance in a small row of its own.
+	AllowedRows Feature = 10
 )
 
 // The vault. A wallet that has one runs on one machine, and so always at Newest.

@@ -100,7 +100,8 @@ type Channel struct {
 	turn    time.Time
 	unsaved unsaved
 	// savedSlow is for the slow state and the splice that the store has.
-	savedSlow digests
+	savedSlow     digests
+	hasAllowedRow bool
 	// savedActivity is what the store has of Activity.
 	Activity, savedActivity Activity
 	events                  []events.Event

@@ -29,8 +29,14 @@ func (c *Channel) compareWithStore() error {
 	if r := c.resolver(); r != nil {
 		frozen, monitor = codec.Marshal(r.frozen), r.monitor.State()
 	}
-	switch store := c.env.Store; {
-	case !bytes.Equal(store.Get(c.key(slowKind)), codec.Marshal(&c.slowState)):
+	store, slow := c.env.Store, c.slowState
+	if loaded.hasAllowedRow {
+		slow.Fees.Allowed = codec.Stored[slowState](store.Get(c.key(slowKind))).Fees.Allowed
+	}
+	switch {
+	case loaded.Fees.Allowed != c.Fees.Allowed || loaded.hasAllowedRow != c.hasAllowedRow:
+		return errors.New("its allowance")
+	case !bytes.Equal(store.Get(c.key(slowKind)), codec.Marshal(&slow)):
 		return errors.New(describeChange(&c.slowState, &loaded.slowState))
 	case !bytes.Equal(store.Get(c.key(spliceKind)), c.Splicer.Encode()):
 		return errors.New("its splice")

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"harborlane.example/spliced/internal/base/codec"
+	"harborlane.example/spliced/internal/base/format"
 	"harborlane.example/spliced/internal/base/ln"
 	"harborlane.example/spliced/internal/contract/group"
 	"harborlane.example/spliced/internal/contract/keyspace"
@@ -14,11 +15,12 @@ import (
 	"harborlane.example/spliced/internal/protocol/onchain"
 )
 
-// The records of a channel that is not closed. Those of its commitments sort after the first three.
+// The records of a channel that is not closed. Those of its commitments sort after the first four.
 const (
 	slowKind     = 'b'
 	spliceKind   = 'c'
 	activityKind = 'd'
+	allowedKind  = 'e'
 	frozenKind   = 'x'
 	monitorKind  = onchain.StateKind
 )
@@ -30,10 +32,24 @@ type unsaved struct {
 }
 
 // digests sum up what a channel's slow state and its splice hold. That of no splice is zero.
-type digests struct{ slow, splice uint64 }
+type digests struct {
+	slow, splice uint64
+	// allowed is left out of slow.
+	allowed allowedRow
+}
+
+// allowedRow takes the place of Fees.Allowed in the slow state's row, until that is next written. A rise in fees changes it on
+// all of a hub's channels at once, just when the hub has least time for their large rows.
+type allowedRow struct{ Outputs uint16 }
+
+func (r *allowedRow) Walk(w *codec.Walker) { codec.Number(w, &r.Outputs) }
 
 func (c *Channel) digest() digests {
-	return digests{slow: c.env.digester.Digest(&c.slowState), splice: c.Splicer.Digest(&c.env.digester)}
+	d := digests{splice: c.Splicer.Digest(&c.env.digester), allowed: allowedRow{c.Fees.Allowed}}
+	c.Fees.Allowed = 0
+	d.slow = c.env.digester.Digest(&c.slowState)
+	c.Fees.Allowed = d.allowed.Outputs
+	return d
 }
 
 func (c *Channel) slowChanged() bool { return c.digest() != c.savedSlow }
@@ -49,7 +65,7 @@ func (c *Channel) prefix(table string) []byte {
 
 func (c *Channel) key(kind byte) []byte { return append(c.prefix(keyspace.Channels), kind) }
 
-// Save writes what has changed. It reports whether anything but a payment changed the View.
+// Save writes what has changed. It reports whether anything but a payment or an allowance changed the View.
 func (c *Channel) Save() (viewChanged bool) {
 	if !c.Stored() {
 		return false
@@ -57,14 +73,23 @@ func (c *Channel) Save() (viewChanged bool) {
 	c.stranger.update(c)
 	c.Guard.Stamp(c.env.Trust)
 	u, store, digest := c.unsaved, c.env.Store, c.digest()
-	was, slowChanged := c.savedSlow, digest != c.savedSlow
+	was := c.savedSlow
+	slowChanged := digest.slow != was.slow || digest.splice != was.splice
 	c.unsaved, c.savedSlow = unsaved{}, digest
 	if c.Gone() {
 		c.archive()
 		return u.view || slowChanged
 	}
-	if digest.slow != was.slow {
+	switch allowed := digest.allowed != was.allowed; {
+	case digest.slow != was.slow || allowed && !format.Has(format.AllowedRows):
 		store.Put(c.key(slowKind), codec.Marshal(&c.slowState))
+		if c.hasAllowedRow {
+			c.hasAllowedRow = false
+			store.Delete(c.key(allowedKind))
+		}
+	case allowed:
+		c.hasAllowedRow = true
+		store.Put(c.key(allowedKind), c.env.walker.Flatten(&c.savedSlow.allowed))
 	}
 	switch {
 	case digest.splice == was.splice:
@@ -127,6 +152,9 @@ func Decode(env *Env, alias ln.ShortID) *Channel {
 		case activityKind:
 			codec.StoredIn(value, &c.Activity)
 			c.savedActivity = c.Activity
+		case allowedKind:
+			codec.StoredIn(value, &c.savedSlow.allowed)
+			c.Fees.Allowed, c.hasAllowedRow = c.savedSlow.allowed.Outputs, true
 		case frozenKind: // sorts before the Monitor's state
 			r := c.resolver()
 			r.frozen = codec.Stored[onchain.Snapshot](value)
