@@ -138,3 +138,14 @@ func TestABatchPausesBetweenTasksAndPasses(t *testing.T) {
 	})
 	require.Equal(t, []int{1, 2, 5, 6}, seen)
 }
+
+func TestResumingIsToldOfTheTasksThatHaveWaited(t *testing.T) {
+	b, _ := countingBatch()
+	var told []string
+	b.EachResuming(5, func(i int) {
+		for range i % 3 {
+			roundTrip(t, b, i)
+		}
+	}, func(tasks []int) { told = append(told, fmt.Sprint(tasks)) })
+	require.Equal(t, []string{"[1 2 4]", "[2]"}, told)
+}
