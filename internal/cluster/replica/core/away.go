@@ -17,7 +17,11 @@ import (
 
 // gatherTime is how long the records of Steps that have ended wait for those still running, to share a flush and a packet
 // with them. See journal/short-shares.md.
-const gatherTime = 4 * time.Millisecond
+// In a rush it is longer than a share, so that one flush serves two or three.
+const gatherTime, rushedGatherTime = 4 * time.Millisecond, 10 * time.Millisecond
+
+// SetRushed says whether the machine's cores are full, so that payments wait longer for CPU than for each other's records.
+func (c *Core) SetRushed(rushed bool) { c.rushed = rushed }
 
 // errand is a share of Steps, from when it is dealt until their records are proposed.
 type errand struct {
@@ -89,7 +93,11 @@ func (c *Core) gathersUntil() (end time.Time, gathering bool) {
 	if c.write == nil && c.outbox.empty() || c.write != nil && !c.write.packets.empty() {
 		return time.Time{}, false
 	}
-	return c.gathered.Add(gatherTime), c.running() > 0 && !c.now.Before(c.gathered) && c.now.Sub(c.gathered) < gatherTime
+	end = c.gathered.Add(gatherTime)
+	if c.rushed {
+		end = c.gathered.Add(rushedGatherTime)
+	}
+	return end, c.running() > 0 && !c.now.Before(c.gathered) && c.now.Before(end)
 }
 
 // recall waits for all Steps, and finishes them.

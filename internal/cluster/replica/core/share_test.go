@@ -83,9 +83,15 @@ func (c *counter) Append([][]byte, func()) { c.appends++ }
 func (c *counter) Send(int, [][]byte)      { c.sends++ }
 
 func TestRecordsWaitALittleForStepsThatAreRunning(t *testing.T) {
+	requireGathering(t, false, gatherTime)
+	requireGathering(t, true, rushedGatherTime)
+}
+
+func requireGathering(t *testing.T, rushed bool, gatherTime time.Duration) {
 	began, out, running := time.Unix(1e9, 0), new(counter), new(errand)
 	c := New(Config{Machines: 3, Threads: 2, DB: new(store.DB), Outside: out})
 	c.errands, c.gathered = []*errand{running}, began
+	c.SetRushed(rushed)
 	handsOver := func(after time.Duration, own bool) bool {
 		*out = counter{}
 		c.outbox.add(1, []byte("record"))
