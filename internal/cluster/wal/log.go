@@ -39,6 +39,7 @@ type Log struct {
 	waiting batch
 
 	spare  batch
+	empty  []byte // room for an empty frame
 	file   vfs.File
 	layout layout
 	offset int64
@@ -57,12 +58,11 @@ type Log struct {
 	recycleFrom uint64
 	inPlace     bool
 	hasSpare    atomic.Bool
-	staged      []byte
 }
 
 // batch is one frame in the making, and those who wait for it.
 type batch struct {
-	frame   []byte
+	frame   []byte // in an alignedBuffer, so that it is written from there
 	flushed []func()
 }
 
@@ -312,6 +312,11 @@ func (l *Log) Append(records [][]byte, flushed func()) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	w := &l.waiting
+	most := frameHead
+	for _, r := range records {
+		most += binary.MaxVarintLen64 + len(r)
+	}
+	w.frame = growAligned(w.frame, most)
 	for _, r := range records {
 		if len(w.frame) == 0 {
 			w.frame = append(w.frame, make([]byte, frameHead)...)
@@ -363,7 +368,7 @@ func (l *Log) Flush() error {
 func (l *Log) write(frame []byte) (err error) {
 	l.layout.seal(frame, l.offset)
 	if l.layout.recycled {
-		err = l.writeBlocks(l.file, frame, l.offset)
+		err = writeBlocks(l.file, frame, l.offset)
 	} else {
 		err = writeAndSync(l.file, frame)
 	}
@@ -375,7 +380,8 @@ func (l *Log) write(frame []byte) (err error) {
 // attest follows what has been flushed with an empty frame, so that later damage to it cannot pass for a torn write.
 // That needs a sync of its own: within one write, the empty frame might reach the disk and the records not.
 func (l *Log) attest() error {
-	if err := l.write(make([]byte, frameHead)); err != nil {
+	l.empty = growAligned(l.empty, frameHead)
+	if err := l.write(l.empty[:frameHead]); err != nil {
 		return err
 	}
 	return l.writeReceipt()

@@ -3,6 +3,7 @@ package wal
 import (
 	"errors"
 	"os"
+	"slices"
 	"syscall"
 	"unsafe"
 
@@ -20,8 +21,8 @@ const (
 	blankName = "blank"
 	// block is the unit of a recycled segment, so no write touches a sector that has been flushed. It meets
 	// the alignment that direct writes need on nearly every disk.
-	block       = 4096
-	stagedBytes = 1 << 20
+	block        = 4096
+	longestWrite = 1 << 20
 
 	// Only files that are opened in these categories are changed in place: the spare from its start, and a
 	// recycled segment after its header.
@@ -106,37 +107,43 @@ func (l *Log) writeHeader(path string, shape layout) (direct bool, err error) {
 	if err != nil {
 		return false, err
 	}
-	header := shape.header(l.offset)
+	header := append(alignedBuffer(block)[:0], shape.header(l.offset)...)
 	setDirect(f, true)
-	err = l.writeBlocks(f, header, 0)
+	err = writeBlocks(f, header, 0)
 	direct = !errors.Is(err, syscall.EINVAL) // It may need larger blocks.
 	if !direct {
 		setDirect(f, false)
-		err = l.writeBlocks(f, header, 0)
+		err = writeBlocks(f, header, 0)
 	}
 	return direct, errors.Join(err, f.Close())
 }
 
-// writeBlocks writes data from aligned memory, with zeros to the end of its last block, and syncs.
-func (l *Log) writeBlocks(f vfs.File, data []byte, offset int64) error {
-	if l.staged == nil {
-		l.staged = alignedBuffer(stagedBytes)
-	}
-	for len(data) > 0 {
-		n := copy(l.staged, data)
-		blocks := l.staged[:wholeBlocks(int64(n))]
-		clear(blocks[n:])
+// writeBlocks writes data with zeros to the end of its last block, and syncs. The data must lie in an alignedBuffer.
+func writeBlocks(f vfs.File, data []byte, offset int64) error {
+	padded := data[:wholeBlocks(int64(len(data)))]
+	clear(padded[len(data):])
+	for blocks := range slices.Chunk(padded, longestWrite) {
 		if _, err := f.WriteAt(blocks, offset); err != nil {
 			return err
 		}
-		data, offset = data[n:], offset+int64(n)
+		offset += longestWrite
 	}
 	return f.SyncData()
 }
 
+// alignedBuffer begins a block, and has room to the end of its last.
 func alignedBuffer(size int) []byte {
-	room := make([]byte, size+block)
-	return room[-uintptr(unsafe.Pointer(&room[0]))%block:][:size]
+	whole := int(wholeBlocks(int64(size)))
+	room := make([]byte, whole+block)
+	return room[-uintptr(unsafe.Pointer(&room[0]))%block:][:size:whole]
+}
+
+// growAligned is slices.Grow for an alignedBuffer.
+func growAligned(buffer []byte, n int) []byte {
+	if len(buffer)+n <= cap(buffer) {
+		return buffer
+	}
+	return append(alignedBuffer(len(buffer) + max(n, len(buffer)/2))[:0], buffer...)
 }
 
 func wholeBlocks(bytes int64) int64 { return (bytes + block - 1) / block * block }

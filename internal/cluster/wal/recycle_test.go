@@ -196,8 +196,8 @@ func TestADiskThatRefusesDirectWritesGetsOthers(t *testing.T) {
 }
 
 func TestRecyclingOnARealDisk(t *testing.T) {
-	dir, want := t.TempDir(), []string{"small", strings.Repeat("large", stagedBytes), "last"}
-	l := recycled(t, vfs.Default, dir, strings.Repeat("old", stagedBytes))
+	dir, want := t.TempDir(), []string{"small", strings.Repeat("large", longestWrite), "last"}
+	l := recycled(t, vfs.Default, dir, strings.Repeat("old", longestWrite))
 	for _, r := range want {
 		require.NoError(t, commit(l, r))
 	}

@@ -64,7 +64,7 @@ func (f *asyncFile) WriteAt(p []byte, offset int64) (int, error) {
 	end := offset + int64(len(p))
 	// Each durable write flushes the device. So a frame that comes in several pieces is written in the ordinary way, and synced once.
 	// If the file cannot be extended, an ordinary write makes it longer or reports why not.
-	if f.synced && len(p) < stagedBytes && (end <= f.size || f.writer.Extend(f.Fd(), f.size, end+zerosAfter(end)) == nil) {
+	if f.synced && len(p) < longestWrite && (end <= f.size || f.writer.Extend(f.Fd(), f.size, end+zerosAfter(end)) == nil) {
 		blocks := p
 		if end > f.size {
 			blocks = f.pad(p, zerosAfter(end))
@@ -96,7 +96,7 @@ func zerosAfter(end int64) int64 { return min(end, mostZeros) }
 
 func (f *asyncFile) pad(p []byte, zeros int64) []byte {
 	if f.padded == nil {
-		f.padded = alignedBuffer(stagedBytes + mostZeros)
+		f.padded = alignedBuffer(longestWrite + mostZeros)
 	}
 	blocks := f.padded[:len(p)+int(zeros)]
 	clear(blocks[copy(blocks, p):])

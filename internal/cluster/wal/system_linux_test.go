@@ -98,7 +98,7 @@ func TestWhatTheKernelRefusesIsWrittenAndSynced(t *testing.T) {
 	k.full = func() bool { return random.IntN(3) == 0 }
 	var want []string
 	for i := range 100 {
-		want = append(want, fmt.Sprintf("%0*d", 1+random.IntN(3*stagedBytes)>>random.IntN(8), i))
+		want = append(want, fmt.Sprintf("%0*d", 1+random.IntN(3*longestWrite)>>random.IntN(8), i))
 		l.Append([][]byte{[]byte(want[i])}, func() { require.False(t, k.unsynced, "flush %d", i) })
 		require.NoError(t, l.Flush())
 	}
@@ -157,7 +157,7 @@ func TestAFrameOfAnySizeFlushesTheDeviceOnce(t *testing.T) {
 		durableWrites++
 		return size, nil
 	})
-	for i, size := range []int{2 * mostZeros, 10, stagedBytes - block, stagedBytes - 100, stagedBytes + 100, 10, 3 * stagedBytes, 10} {
+	for i, size := range []int{2 * mostZeros, 10, longestWrite - block, longestWrite - 100, longestWrite + 100, 10, 3 * longestWrite, 10} {
 		require.NoError(t, commit(l, string(make([]byte, size))))
 		require.Equal(t, i+1, durableWrites+k.syncs, "%d bytes", size)
 	}
