@@ -3,7 +3,7 @@
 ## The problem
 
 In the rush at full size, storing and replicating take 82 us of a payment's 397: saving 16, Raft with its index 24, the mesh 16, the log 7, and checkpoints with the archive 19. The aim was half of that.
-Two designs were built. **Neither gained what it would cost in code, so neither is in use, and the 82 us stand.** Both were timed only by benchmarks, in alternating runs on a busy host, and not at full size.
+Two designs were built. **Neither gained what it would cost in code at that load.** Both were timed only by benchmarks, in alternating runs on a busy host, and not at full size.
 
 ## Indexing only the writes that survive
 
@@ -23,7 +23,7 @@ The benchmark has no other work to evict its cache, so a real hub may favour the
 
 ## One system call for several TLS records
 
-`crypto/tls` writes each record of 16 KiB by itself, and reads about one at a time. [The patch](corked-links.patch) gathers up to eight under it, at both ends.
+`crypto/tls` writes each record of 16 KiB by itself, and reads about one at a time. A patch gathered up to eight under it, at both ends. Its writing half is [now in use](recycled-records.md).
 
 | Message | Before | After | Runs of `BenchmarkSend`, CPU of both ends |
 | --- | --- | --- | --- |

@@ -16,7 +16,7 @@ func BenchmarkSend(b *testing.B) {
 		require.NoError(b, syscall.Getrusage(syscall.RUSAGE_SELF, &usage))
 		return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
 	}
-	for _, size := range []int{100, 30_000, 200_000} {
+	for _, size := range []int{100, 30_000, 70_000, 200_000} {
 		b.Run(fmt.Sprint(size), func(b *testing.B) {
 			received := make(chan struct{})
 			m := pairWith(b, func(c *Config) { c.Receive = func(int, []byte) { received <- struct{}{} } })
