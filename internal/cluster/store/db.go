@@ -31,6 +31,7 @@ type DB struct {
 	files   *fencedFS
 	options *pebble.Options
 	damage  damage
+	borders borders
 
 	once   sync.Once
 	err    error
@@ -96,6 +97,7 @@ func openDB(fs vfs.FS, dir string, cacheBytes int64, mode openMode) (*DB, error)
 	options.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
 	// That kind of ingestion is durable only through pebble's own log.
 	options.Experimental.DisableIngestAsFlushable = func() bool { return true }
+	options.Experimental.SpanPolicyFunc = db.borders.next
 	options.EnsureDefaults()
 	db.options = options
 	return db, db.end(db.await(func() (err error) {

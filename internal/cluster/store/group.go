@@ -159,7 +159,11 @@ func (g *Group) Freeze(mark []byte) *Checkpoint {
 func (c *Checkpoint) Save() error {
 	pacer := c.db.newPacer(false)
 	cells := c.table.sorted(nil, nil)
-	err := c.db.writeSized(c.batchSize(cells), func(b *pebble.Batch) error { return c.fill(b, cells, pacer) })
+	size := c.batchSize(cells)
+	if size >= worthATable {
+		c.db.borders.enclose(groupSpan(c.id))
+	}
+	err := c.db.writeSized(size, func(b *pebble.Batch) error { return c.fill(b, cells, pacer) })
 	if err != nil || c.filter.hasRoom() {
 		return err
 	}
