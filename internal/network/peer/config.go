@@ -142,11 +142,7 @@ func (l Limits) withDefaults() Limits {
 	}
 }
 
+// dialTCP leaves out TCP's keep-alives. Pings do their job, and they would fill the gaps that a phone leaves to spare its hub or its battery.
 func dialTCP(ctx context.Context, addr string) (net.Conn, error) {
-	return new(net.Dialer).DialContext(ctx, "tcp", addr)
-}
-
-// dialMetered leaves out TCP's keep-alives, which would fall between the slower pings.
-func dialMetered(ctx context.Context, addr string) (net.Conn, error) {
 	return (&net.Dialer{KeepAlive: -1}).DialContext(ctx, "tcp", addr)
 }

@@ -49,7 +49,8 @@ type keeper struct {
 	last   string    // where the last link was made
 
 	// Its goroutine's own.
-	shunned string // where the last link died without a word, or was told to leave
+	shunned     string        // where the last link died without a word, or was told to leave
+	keptWaiting time.Duration // by slow passes, since the last link
 }
 
 // Keep implements Dialer.
@@ -115,7 +116,10 @@ func (k *keeper) run(ctx context.Context) {
 				k.m.cfg.Log.Info("cannot reach a peer; still trying", "peer", k.peer, "error", err)
 			}
 		}
-		if s != nil {
+		if s == nil {
+			k.giveWay(ctx, time.Since(began))
+		} else {
+			k.keptWaiting = 0
 			linked := time.Now()
 			s = k.attend(ctx, s)
 			if s == nil {

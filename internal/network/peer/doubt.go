@@ -26,12 +26,11 @@ type wariness struct {
 	// cutOff is the machine's own word that it may have been replaced, which no answer of its dispels.
 	cutOff bool
 	// spread is the time over which it wants its peers to reach the heirs if it fails.
-	spread time.Duration
-	// overloaded is its word that it has no time for pings.
-	overloaded bool
-	roundTrip  time.Duration // the handshake's
-	lag        time.Duration // the slowest recent answer to a ping
-	lagAt      time.Time
+	spread    time.Duration
+	overload  overload
+	roundTrip time.Duration // the handshake's
+	lag       time.Duration // the slowest recent answer to a ping
+	lagAt     time.Time
 
 	// A signature is the one message whose answer is certain, so its absence is noticed soonest.
 	signed        time.Time // when one was sent that is not revoked yet, or zero
@@ -106,6 +105,9 @@ func (s *session) doubtInTime(now time.Time) {
 	// Twice what the hub has lately added to the round trip is allowed for.
 	due := s.life.pinged.Add(2*w.recentLag() - w.roundTrip + s.slack())
 	switch {
+	case w.revocationDue.IsZero() && w.overload.lasts():
+		// Its network may be losing packets, and a needless dial costs as many as seven pings. So TCP gets two more tries.
+		due = s.life.pinged.Add(max(s.patience(), 3*s.m.cfg.Limits.Doubt))
 	case w.revocationDue.IsZero() && !s.m.expected.any():
 		due = s.life.pinged.Add(s.patience()) // Nobody is waiting.
 	case w.revocationDue.IsZero():

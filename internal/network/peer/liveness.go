@@ -31,6 +31,7 @@ type liveness struct {
 	thawed  bool      // nothing has come since this process was suspended
 	wary    *wariness // nil unless we dialled a hub
 	echo    echo
+	jitter  jitter
 }
 
 func (l *liveness) hear(now time.Time) {
@@ -66,6 +67,7 @@ func (s *session) Probe() {
 // ping needs mu.
 func (s *session) ping(now time.Time) {
 	s.life.pinged = now
+	s.life.jitter.draw()
 	s.send(&lnwire.Ping{})
 }
 
@@ -81,7 +83,8 @@ func (s *session) pongLimit() time.Duration {
 // watch starts the clocks. The caller holds mu.
 func (s *session) watch() {
 	s.life.hear(time.Now())
-	idle := s.idleLimit()
+	s.life.jitter.draw()
+	idle := s.quietLimit()
 	s.life.due = s.life.heard.Add(idle)
 	s.life.sent = s.life.heard
 	s.life.timer = time.AfterFunc(idle, s.check)
@@ -93,9 +96,9 @@ func (s *session) idleLimit() time.Duration {
 		return limits.Idle * 3 / 2
 	case s.life.wary == nil:
 		return limits.Idle
-	case s.life.wary.overloaded && s.m.expected.any():
+	case s.life.wary.overload.lasts() && s.m.expected.any():
 		return limits.Idle / 4
-	case s.life.wary.overloaded:
+	case s.life.wary.overload.lasts():
 		return limits.Idle
 	case s.m.expected.any():
 		return min(limits.Idle/2, 2*s.patience())
@@ -106,12 +109,22 @@ func (s *session) idleLimit() time.Duration {
 	}
 }
 
+// quietLimit is idleLimit with jitter. A wait of a second needs none, since no crowd connects as fast. Nor does
+// the side that was dialled, which must not get in before the other's ping.
+func (s *session) quietLimit() time.Duration {
+	limit := s.idleLimit()
+	if !s.dialled || limit < s.m.cfg.Limits.Idle/4 {
+		return limit
+	}
+	return s.life.jitter.shorten(limit)
+}
+
 // noteOverload spaces the pings to a hub that is overloaded. Most phones then expect a payment, and would ping every second.
 func (s *session) noteOverload(active bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if w := s.life.wary; w != nil && s.reason == nil {
-		w.overloaded = active
+		w.overload.note(active)
 		// All phones hear of the end at once, and must not all ping then.
 		s.checkBy(time.Now().Add(rand.N(s.idleLimit())))
 	}
@@ -194,7 +207,7 @@ func (s *session) check() {
 // that is waiting for its revocation stands in for that ping.
 func (s *session) pingDue() time.Time {
 	l := &s.life
-	due := earlier(l.heard, l.sent).Add(s.idleLimit())
+	due := earlier(l.heard, l.sent).Add(s.quietLimit())
 	if w := l.wary; w != nil && !w.revocationDue.IsZero() {
 		due = w.revocationDue
 	}

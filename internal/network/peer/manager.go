@@ -77,9 +77,7 @@ func NewManager(cfg Config) *Manager {
 	if cfg.Log == nil {
 		cfg.Log = slog.New(slog.DiscardHandler)
 	}
-	if cfg.Dial == nil && cfg.Metered {
-		cfg.Dial = dialMetered
-	} else if cfg.Dial == nil {
+	if cfg.Dial == nil {
 		cfg.Dial = dialTCP
 	}
 	m := &Manager{

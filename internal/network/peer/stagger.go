@@ -22,6 +22,9 @@ const (
 	shortestSpread, LongestSpread = 500 * time.Millisecond, 10 * time.Second
 	// A peer takes at most quietWeight times as long as its link has gone without a signature, so one that forwards all the time loses little.
 	quietWeight = 8
+
+	// longestGiveWay bounds the wait after slow passes. It leaves most of the minute in which both ends must converge.
+	longestGiveWay = 12 * time.Second
 )
 
 // withSpread adds no spread to the notice of a handover, which moves few peers, and wants them at the heir before it is done.
@@ -56,6 +59,26 @@ func spreadOf(heirs *lnwire.Heirs) time.Duration {
 func (k *keeper) standBack(ctx context.Context, s *session) {
 	if !k.awaited() {
 		sleep(s.redialDelay(), ctx.Done(), k.needed)
+	}
+}
+
+// giveWay follows a pass that failed. A hub that takes long to turn us away is crowded, or its network is full, so the
+// wait is in proportion to the time that such passes have taken. A hub that is only restarting refuses at once.
+func (k *keeper) giveWay(ctx context.Context, took time.Duration) {
+	if took < k.m.cfg.Limits.LeaderWait || !k.knowsHeirs() {
+		return
+	}
+	most := min(k.keptWaiting, longestGiveWay)
+	k.keptWaiting += took
+	if k.awaited() {
+		most = min(most, lastRetry)
+	}
+	select {
+	case <-time.After(most/2 + rand.N(1+most/2)):
+	case <-k.needed:
+	case <-k.urged:
+		k.urged.Ring() // for the pause that follows
+	case <-ctx.Done():
 	}
 }
 
