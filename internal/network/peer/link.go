@@ -20,7 +20,7 @@ type Link interface {
 	// Send queues messages for one socket write. It never blocks, and has encoded them when it
 	// returns. A peer that leaves too much unread loses the link.
 	Send(...lnwire.Message)
-	// Silence returns how long ago anything last arrived from the peer, pings and pongs included. It takes a system call.
+	// Silence returns how long ago anything last arrived from the peer, pings and pongs included. It may take a system call.
 	Silence() time.Duration
 	// RoundTrip returns the least that the link has taken, or zero while that is unknown. Unless that
 	// is small, each call also has it measured again.

@@ -17,6 +17,9 @@ var (
 // suspendedFor is how late a timer must be to show that this process was not running.
 const suspendedFor = 2 * time.Second
 
+// readPromptly is how long input may have waited to be read, and still count as new. Beyond that the kernel is asked for its age.
+const readPromptly = 50 * time.Millisecond
+
 // liveness notices a dead link. Any message is a sign of life, so a busy link sends no pings.
 type liveness struct {
 	timer   *time.Timer
@@ -49,8 +52,11 @@ func (s *session) Silence() time.Duration {
 	if s.life.paused {
 		return 0
 	}
-	// The last input may have waited to be read.
-	return max(time.Since(s.life.heard), socket.Quiet(s.socket))
+	silence := time.Since(s.life.heard)
+	if s.life.heard.Sub(socket.ArrivedAfter(s.socket)) <= readPromptly {
+		return silence
+	}
+	return max(silence, socket.Quiet(s.socket))
 }
 
 func (s *session) Probe() {

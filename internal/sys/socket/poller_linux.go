@@ -61,6 +61,8 @@ type poller struct {
 	// resumes is the end of the poller's pause between batches, or zero if it is not busy. hurry ends the pause at once.
 	resumes time.Time
 	hurry   bell.Bell
+	// drained is a time since epoch. All events from before it have been collected.
+	drained time.Duration
 	pace    pace
 	events  [maxEvents]unix.EpollEvent
 	ready   [maxEvents]*tcp
@@ -213,6 +215,7 @@ func (p *poller) serveOnce() (busy, more bool) {
 	if len(events) == maxEvents {
 		return busy, true
 	}
+	p.drained = now.Sub(epoch)
 	p.mu.Lock()
 	p.behindSince = time.Time{}
 	p.mu.Unlock()
@@ -243,6 +246,8 @@ func (p *poller) signal(events []unix.EpollEvent) []Waiter {
 		p.ready[i] = nil
 		p.pace.hear(&t.heard)
 		if reader := t.signal(events[i].Events); reader != nil {
+			// A reader waits only once it has emptied the socket, so this event is of input that is new.
+			t.arrivedAfter.Store(int64(p.drained))
 			woken = append(woken, reader)
 		}
 	}

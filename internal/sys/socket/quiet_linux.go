@@ -18,7 +18,7 @@ func Quiet(conn net.Conn) (quiet time.Duration) {
 			_ = raw.Control(func(fd uintptr) { quiet = quietOf(int(fd)) }) // fails only on a connection that is over
 		}
 	case *Driven:
-		if t, ok := c.Wire.(*tcp); ok {
+		if t := tcpOf(c); t != nil {
 			t.mu.Lock()
 			defer t.mu.Unlock()
 			quiet = quietOf(t.fd)
@@ -27,14 +27,26 @@ func Quiet(conn net.Conn) (quiet time.Duration) {
 	return quiet
 }
 
+// ArrivedAfter returns a time before which a connection's latest input had not come. It takes no system call, and is close only while the poller is busy.
+func ArrivedAfter(conn net.Conn) time.Time {
+	if t := tcpOf(conn); t != nil {
+		return epoch.Add(time.Duration(t.arrivedAfter.Load()))
+	}
+	return epoch
+}
+
 // HungUp reports whether the poller has seen the other side end its stream, or send urgent data, as no Lightning node does.
 func HungUp(conn net.Conn) bool {
-	c, ok := conn.(*Driven)
-	if !ok {
-		return false
+	t := tcpOf(conn)
+	return t != nil && t.drain.Load()
+}
+
+// tcpOf returns nil unless one of our pollers watches conn.
+func tcpOf(conn net.Conn) (t *tcp) {
+	if c, ok := conn.(*Driven); ok {
+		t, _ = c.Wire.(*tcp)
 	}
-	t, ok := c.Wire.(*tcp)
-	return ok && t.drain.Load()
+	return t
 }
 
 func quietOf(fd int) time.Duration {

@@ -25,7 +25,8 @@ type tcp struct {
 	conn          Driven
 	poller        *poller
 	local, remote net.Addr
-	_             [8]byte // makes it 256 bytes, which the allocator aligns
+	// arrivedAfter is a time since epoch, before which the latest input had not come. With it a tcp is 256 bytes, which the allocator aligns.
+	arrivedAfter atomic.Int64
 }
 
 // poll moves a TCP connection to one of our pollers. It returns nil, and leaves conn as it was, if it cannot.
