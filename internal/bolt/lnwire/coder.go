@@ -12,7 +12,6 @@ import (
 	"github.com/btcsuite/btcd/chainhash/v2"
 
 	"harborlane.example/spliced/internal/base/ln"
-	"harborlane.example/spliced/internal/sys/slab"
 )
 
 var (
@@ -31,7 +30,7 @@ type Coder struct {
 	copying bool // the fields that are read must not alias buf
 	err     error
 	records recordState
-	txids   *slab.Of[chainhash.Hash] // set when it reads a message
+	funding *chainhash.Hash // if set, the place for the FundingTxID of the CommitmentSigned that is being read
 }
 
 // NewReader returns a Coder that fills fields from data. Byte slices that it fills alias data.

@@ -11,10 +11,7 @@ import (
 	"fmt"
 	"sync"
 
-	"github.com/btcsuite/btcd/chainhash/v2"
-
 	"harborlane.example/spliced/internal/base/ln"
-	"harborlane.example/spliced/internal/sys/slab"
 )
 
 // MaxSize is the most bytes that the transport carries in one message, its type included.
@@ -63,58 +60,28 @@ func (m *Unknown) Type() Type { return m.Kind }
 
 func (m *Unknown) layout(c *Coder) { c.Rest(&m.Body) }
 
-// workspace is pooled, since a Coder passed through an interface would otherwise cost an allocation per message.
-type workspace struct {
-	coder Coder
-	// held is that of the last run.
-	held int
-	// The commonest messages, which nobody keeps beyond the Step that reads them.
-	signatures  slab.Of[CommitmentSigned]
-	revocations slab.Of[RevokeAndAck]
-	pings       slab.Of[Ping]
-	txids       slab.Of[chainhash.Hash]
+// coders are pooled, since a Coder passed through an interface would otherwise cost an allocation per message.
+var coders = sync.Pool{New: func() any { return new(Coder) }}
+
+func borrowCoder(start Coder) *Coder {
+	c := coders.Get().(*Coder)
+	*c = start
+	return c
 }
 
-var workspaces = sync.Pool{New: func() any { return new(workspace) }}
-
-func (w *workspace) run(start Coder, m Message) (out []byte, unknown []Record, err error) {
-	w.coder = start
-	m.layout(&w.coder)
-	unknown, err = w.coder.Finish()
-	out, w.held, w.coder = w.coder.buf, w.coder.held, Coder{}
-	return out, unknown, err
-}
-
-// blank returns an empty message, or nil for a type that we must not ignore and do not know.
-func (w *workspace) blank(t Type) Message {
-	switch t {
-	case TypeCommitmentSigned:
-		return w.signatures.New(CommitmentSigned{})
-	case TypeRevokeAndAck:
-		return w.revocations.New(RevokeAndAck{})
-	case TypePing:
-		return w.pings.New(Ping{})
-	case TypeUpdateAddShort: // The rest of a payment's messages, which need not wait for the map's memory.
-		return new(UpdateAddShort)
-	case TypeUpdateFulfillHTLC:
-		return new(UpdateFulfillHTLC)
-	}
-	if kind, known := kinds[t]; known {
-		return kind.make()
-	}
-	if t%2 == 1 {
-		return &Unknown{Kind: t}
-	}
-	return nil
+func returnCoder(c *Coder) {
+	*c = Coder{}
+	coders.Put(c)
 }
 
 // Encode appends m to dst. The transport refuses a result longer than MaxSize.
 func Encode(dst []byte, m Message) []byte {
 	dst = binary.BigEndian.AppendUint16(dst, uint16(m.Type()))
-	w := workspaces.Get().(*workspace)
-	defer workspaces.Put(w)
-	dst, _, _ = w.run(Coder{buf: dst, records: recordState{unknown: m.extension().Extra}}, m)
-	return dst
+	c := borrowCoder(Coder{buf: dst, records: recordState{unknown: m.extension().Extra}})
+	defer returnCoder(c)
+	m.layout(c)
+	_, _ = c.Finish() // writing cannot fail
+	return c.buf
 }
 
 // TypeOf returns the type of an encoded message.
@@ -132,21 +99,25 @@ func Decode(data []byte) (Message, error) {
 }
 
 // DecodeSized also returns about how much memory the message's fields hold.
-func DecodeSized(data []byte) (Message, int, error) {
+func DecodeSized(data []byte) (Message, int, error) { return (*Room)(nil).Decode(data) }
+
+// Decode is DecodeSized, but puts the message in the Room if that has a place for it.
+func (r *Room) Decode(data []byte) (Message, int, error) {
 	t, ok := TypeOf(data)
 	if !ok {
 		return nil, 0, errors.New("message has no type")
 	}
-	w := workspaces.Get().(*workspace)
-	defer workspaces.Put(w)
-	m := w.blank(t)
+	c := borrowCoder(Coder{buf: data[2:], reading: true, copying: true})
+	defer returnCoder(c)
+	m := r.blank(t, c)
 	if m == nil {
 		return nil, 0, fmt.Errorf("message type %d is even and unknown", uint16(t))
 	}
-	_, unknown, err := w.run(Coder{buf: data[2:], reading: true, copying: true, txids: &w.txids}, m)
+	m.layout(c)
+	unknown, err := c.Finish()
 	if err != nil {
 		return nil, 0, fmt.Errorf("%v: %w", t, err)
 	}
 	m.extension().Extra = unknown
-	return m, len(data) + w.held, nil
+	return m, len(data) + c.held, nil
 }

@@ -175,8 +175,10 @@ func (m *CommitmentSigned) layout(c *Coder) {
 	c.Fixed(m.Signature[:])
 	signatures(c, &m.HTLCSignatures)
 	if c.Record(1, m.FundingTxID != nil) {
-		if c.reading {
-			m.FundingTxID = c.txids.New(chainhash.Hash{})
+		if c.reading && c.funding != nil {
+			m.FundingTxID = c.funding
+		} else if c.reading {
+			m.FundingTxID = new(chainhash.Hash)
 		}
 		c.Fixed(m.FundingTxID[:])
 	}

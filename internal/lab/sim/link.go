@@ -141,11 +141,12 @@ func (k *link) travel(arrive func()) {
 
 func (k *link) receive(batch [][]byte) {
 	var messages []lnwire.Message
+	room := new(lnwire.Room)
 	for _, data := range batch {
 		if k.down || !k.alive() {
 			return
 		}
-		m, err := lnwire.Decode(slices.Clone(data))
+		m, _, err := room.Decode(slices.Clone(data))
 		if err != nil {
 			if !k.other.liar {
 				k.fail("%v sent a message that does not decode: %v", k.other, err)
@@ -166,7 +167,7 @@ func (k *link) receive(batch [][]byte) {
 		}
 	}
 	if len(messages) > 0 || k.probed {
-		k.deliver(&peer.Received{Link: k, Messages: messages, Done: func() {}})
+		k.deliver(&peer.Received{Link: k, Messages: messages, Done: room.Clear})
 	}
 	k.heard, k.probed = k.now, false
 }

@@ -3,17 +3,19 @@ package peer
 import (
 	"sync"
 	"time"
+	"unsafe"
 
 	"harborlane.example/spliced/internal/bolt/lnwire"
 )
 
 // delivery is what one socket read brought, until its shard is done with it. Deliveries are reused,
-// but the messages in them are not: a channel may keep those.
+// and so are the messages in their room.
 type delivery struct {
 	Received
 	session *session
 	size    int // against Limits.UnreadInput
-	room    [6]lnwire.Message
+	list    [6]lnwire.Message
+	room    lnwire.Room
 }
 
 var deliveries sync.Pool
@@ -30,7 +32,7 @@ func (s *session) newDelivery() *delivery {
 
 func (d *delivery) add(message lnwire.Message, size int) {
 	if d.Messages == nil {
-		d.Messages = d.room[:0]
+		d.Messages, d.size = d.list[:0], d.size+int(unsafe.Sizeof(*d))
 	}
 	d.Messages, d.size = append(d.Messages, message), d.size+size
 }
@@ -62,6 +64,7 @@ func (s *session) writeOffInput() {
 }
 
 func (d *delivery) recycle() {
-	*d = delivery{Received: Received{Done: d.Done}}
+	d.Link, d.Messages, d.session, d.size, d.list = nil, nil, nil, 0, [len(d.list)]lnwire.Message{}
+	d.room.Clear()
 	deliveries.Put(d)
 }

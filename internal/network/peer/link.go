@@ -75,7 +75,7 @@ type Received struct {
 	Link     Link
 	Messages []lnwire.Message
 	// Done must be called once, when the messages are handled. Until then they count against the bound
-	// on the link's unread input. After it the Received and its slice are reused, but the messages are not.
+	// on the link's unread input. After it the Received and its slice are reused, and so are the messages that an lnwire.Room holds.
 	Done func()
 }
 
