@@ -1,6 +1,7 @@
 package peer
 
 import (
+	"maps"
 	"sync"
 	"time"
 
@@ -15,8 +16,13 @@ const signatureWithin = 25 * time.Millisecond
 
 // expectations are the payments that this node waits to hear of.
 type expectations struct {
-	mu    sync.Mutex
-	until map[ln.Hash]time.Time
+	mu sync.Mutex
+	// The newest is kept apart. It is usually a phone's only one, and while it stands the others need no look.
+	newest      ln.Hash
+	newestUntil time.Time
+	until       map[ln.Hash]time.Time
+	// sweepAt is the size at which the map is next rid of stale ones.
+	sweepAt int
 }
 
 // Expect says whether this node waits for a payment, or for its outcome. While it waits for any, it
@@ -45,31 +51,49 @@ func (e *expectations) set(payment ln.Hash, coming bool) (first bool) {
 	defer e.mu.Unlock()
 	if !coming {
 		delete(e.until, payment)
+		if payment == e.newest {
+			e.newestUntil = time.Time{}
+		}
 		return false
 	}
 	now := time.Now()
-	first = !e.prune(now)
-	if first {
+	first = !e.anyAt(now)
+	delete(e.until, payment)
+	if payment != e.newest && e.newestUntil.After(now) {
+		e.shelveNewest(now)
+	}
+	e.newest, e.newestUntil = payment, now.Add(expectFor)
+	return first
+}
+
+func (e *expectations) shelveNewest(now time.Time) {
+	if e.until == nil {
 		e.until = map[ln.Hash]time.Time{}
 	}
-	e.until[payment] = now.Add(expectFor)
-	return first
+	if len(e.until) >= e.sweepAt {
+		maps.DeleteFunc(e.until, func(_ ln.Hash, until time.Time) bool { return !until.After(now) })
+		e.sweepAt = 2*len(e.until) + 8
+	}
+	e.until[e.newest] = e.newestUntil
 }
 
 func (e *expectations) any() bool {
 	e.mu.Lock()
 	defer e.mu.Unlock()
-	return e.prune(time.Now())
+	return e.anyAt(time.Now())
 }
 
-// prune deletes until it meets one that is still expected. A map's order is random, so about half at
-// most are ever stale.
-func (e *expectations) prune(now time.Time) (left bool) {
+// anyAt deletes stale ones until it meets one that is still expected.
+func (e *expectations) anyAt(now time.Time) bool {
+	if e.newestUntil.After(now) {
+		return true
+	}
 	for payment, until := range e.until {
 		if until.After(now) {
 			return true
 		}
 		delete(e.until, payment)
 	}
+	e.until, e.sweepAt = nil, 0
 	return false
 }

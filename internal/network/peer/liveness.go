@@ -162,6 +162,19 @@ func (s *session) checkBy(t time.Time) {
 	}
 }
 
+// postponeCheck follows a message to or from a hub. It puts off a check that would find nothing to do, since
+// a new timer costs far less than waking for the old one. One that is overdue stays, to notice a suspension.
+func (s *session) postponeCheck(now time.Time) {
+	l := &s.life
+	if l.wary == nil || s.reason != nil || !l.pinged.IsZero() || l.paused || l.waiting || !l.due.After(now) || l.overslept(now) {
+		return
+	}
+	if due := s.pingDue(); due.Sub(now) > 2*l.due.Sub(now) {
+		l.due = time.Time{}
+		s.checkBy(due)
+	}
+}
+
 // check pings, gives up, or sets the time to look again.
 func (s *session) check() {
 	if s.m.cfg.TapTimer != nil {

@@ -92,6 +92,7 @@ func (s *session) Send(messages ...lnwire.Message) {
 		s.expectAnswer()
 		s.expectRevocation(messages)
 	}
+	s.postponeCheck(s.life.sent)
 }
 
 var emptyPong = new(lnwire.Pong)
