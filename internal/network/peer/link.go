@@ -6,9 +6,11 @@ package peer
 
 import (
 	"time"
+	"unsafe"
 
 	"harborlane.example/spliced/internal/base/ln"
 	"harborlane.example/spliced/internal/bolt/lnwire"
+	"harborlane.example/spliced/internal/sys/prefetch"
 	"harborlane.example/spliced/internal/sys/socket"
 )
 
@@ -31,7 +33,7 @@ type Link interface {
 	Close()
 }
 
-// Prefetch starts to load the memory that Send and Done use, for a link that is about to be given either.
+// Prefetch starts to load the memory that Send uses.
 func Prefetch(link Link) {
 	if s, ok := link.(*session); ok {
 		s.Prefetch()
@@ -42,6 +44,13 @@ func Prefetch(link Link) {
 func PrefetchSocket(link Link) {
 	if s, ok := link.(*session); ok {
 		socket.Prefetch(s.socket)
+	}
+}
+
+// PrefetchDone starts to load the little that the Done of a link's input uses.
+func PrefetchDone(link Link) {
+	if s, ok := link.(*session); ok {
+		prefetch.Head(s, unsafe.Offsetof(s.life)+1)
 	}
 }
 

@@ -22,19 +22,18 @@ const readPromptly = 50 * time.Millisecond
 
 // liveness notices a dead link. Any message is a sign of life, so a busy link sends no pings.
 type liveness struct {
+	paused  bool // we are not reading, so silence means nothing
+	waiting bool // the same, because the link is not yet admitted
+	probed  bool // the shard wants to know of the next input
+	thawed  bool // nothing has come since this process was suspended
+	jitter  jitter
+	wary    *wariness // nil unless we dialled a hub
 	timer   *time.Timer
 	due     time.Time // when it fires
 	sent    time.Time
 	heard   time.Time
 	asked   time.Time // the first Send since then, or zero
 	pinged  time.Time // the first ping since then, or zero
-	paused  bool      // we are not reading, so silence means nothing
-	waiting bool      // the same, because the link is not yet admitted
-	probed  bool      // the shard wants to know of the next input
-	thawed  bool      // nothing has come since this process was suspended
-	wary    *wariness // nil unless we dialled a hub
-	echo    echo
-	jitter  jitter
 }
 
 func (l *liveness) hear(now time.Time) {

@@ -158,7 +158,7 @@ func (s *session) flush() {
 	if !s.tapped() {
 		b := s.out.next
 		s.out.next = nil
-		s.written(b, s.conn.WriteThrough(&s.out.eager, b.split()))
+		s.written(b, s.secured.WriteThrough(&s.out.eager, b.split()))
 	}
 	if rest := s.out.eager.rest; len(rest) > 0 || s.out.next != nil {
 		s.out.writing, s.out.eager.rest = true, nil

@@ -32,7 +32,7 @@ func (m *Manager) Heard(peer ln.NodeID, since time.Time) bool {
 	if l.overslept(now) {
 		l.timer.Reset(0) // Its own clock has stood still.
 	}
-	switch e := &l.echo; {
+	switch e := &s.echo; {
 	case !e.answered.Before(since):
 		return true
 	case e.asked.IsZero():
@@ -44,7 +44,7 @@ func (m *Manager) Heard(peer ln.NodeID, since time.Time) bool {
 		l.pinged = now
 		s.checkBy(now.Add(s.pongLimit()))
 	}
-	s.send(&lnwire.Ping{PongBytes: l.echo.size})
+	s.send(&lnwire.Ping{PongBytes: s.echo.size})
 	return false
 }
 
@@ -52,7 +52,7 @@ func (m *Manager) Heard(peer ln.NodeID, since time.Time) bool {
 func (s *session) takeEcho(size int) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if e := &s.life.echo; size == int(e.size) && !e.asked.IsZero() {
+	if e := &s.echo; size == int(e.size) && !e.asked.IsZero() {
 		e.asked, e.answered = time.Time{}, e.asked
 	}
 }

@@ -20,18 +20,27 @@ var (
 
 // session implements Link. While idle it has one timer, and no goroutine or buffer.
 type session struct {
+	// mu guards the fields from unread to out, and those from cutTimer on. All that a message uses comes before conn, so that no more need be prefetched.
+	mu sync.Mutex
+	m  *Manager
 	// vouched says that its shard knows the peer for no stranger.
 	vouched atomic.Bool
-	deliver func(peer ln.NodeID, event any)
-	peer    ln.NodeID
 	dialled bool
-	m       *Manager
-	conn    conn
-	secured noise.Conn  // conn's, here so that Prefetch finds it
+	peer    ln.NodeID
+
+	unread    int // cost of the input that the shard has not finished with
+	life      liveness
+	reason    error     // why it ends; nil until then
+	allowedAt time.Time // when the input so far is within Limits.Rate
+	out       outbox
+
+	deliver func(peer ln.NodeID, event any)
 	socket  socket.Conn // conn's
 	stream  Stream      // conn, or the tap around it
-	init    *lnwire.Init
+	secured noise.Conn  // conn's
 
+	conn    conn
+	init    *lnwire.Init
 	old     *session      // the link that this one displaces
 	gone    chan struct{} // closed once its last event is delivered
 	writer  sync.WaitGroup
@@ -41,17 +50,12 @@ type session struct {
 	// sender is the reader's, and nil until the peer sends an onion message.
 	sender *MessageSender
 
-	mu        sync.Mutex
-	reason    error // why it ends; nil until then
-	cutTimer  *time.Timer
-	unread    int       // cost of the input that the shard has not finished with
-	allowedAt time.Time // when the input so far is within Limits.Rate
-	ticket    *ticket
-	told      *lnwire.Addresses // the last that it was sent
-	heirs     *lnwire.Heirs     // the same
-	out       outbox
-	life      liveness
-	trips     stopwatch
+	cutTimer *time.Timer
+	ticket   *ticket
+	told     *lnwire.Addresses // the last that it was sent
+	heirs    *lnwire.Heirs     // the same
+	trips    stopwatch
+	echo     echo
 }
 
 // link turns a connection into its peer's link. The caller must then call start, and not use c again.
