@@ -47,6 +47,12 @@ type parked struct {
 // asking reports whether the answer to its request for admission may still come.
 func (p *parked) asking() bool { return p.askedOn != nil && p.askedOn == p.remote.conn }
 
+// mayTake reports whether a channel of its payee that has become ready ends its wait. Any does, once its own is no longer open.
+func (p *parked) mayTake(e *entry) bool {
+	waitsFor := func(own *entry) bool { return own.Alias == p.offer.Channel && own.Status() == op.ChannelOpen }
+	return p.offer.Channel == e.Alias || !slices.ContainsFunc(e.remote.channels, waitsFor)
+}
+
 func (p *parked) Walk(w *codec.Walker) {
 	codec.Number(w, &p.serial)
 	w.Time(&p.until)
@@ -268,7 +274,7 @@ func (s *parking) releaseParked(channels []*entry) {
 			continue
 		}
 		for _, p := range slices.Clone(e.remote.parked) {
-			if p.offer.Onion != nil && !p.asking() && (p.offer.Channel == e.Alias || p.offer.Channel == 0) {
+			if p.offer.Onion != nil && !p.asking() && p.mayTake(e) {
 				s.htlcSwitch.AddHTLC(s.unpark(p))
 			}
 		}

@@ -153,3 +153,20 @@ func TestAForwardThatIsUnsignedWhenItsPayeeLeavesIsHeldOnce(t *testing.T) {
 		})
 	}
 }
+
+func TestAHeldPaymentTakesThePayeesOtherChannelIfItsOwnIsForceClosed(t *testing.T) {
+	t.Parallel()
+	w, hub, a, b := apartOn(t, rig.Options{Shards: 2, HoldFor: holdFor})
+	w.Fund([]*rig.Node{hub}, rig.Coin)
+	other := w.Open(hub, rig.Capacity, 0, b.Node)[0].Far
+	b.Wire.Cut()
+	w.Run()
+	p := a.Pay(b, some)
+	w.Advance(2 * time.Second)
+	hub.Call(&op.Close{Channel: b.Far.Alias, Force: true})
+	w.Advance(time.Second)
+	w.Heal()
+	w.Advance(time.Second)
+	p.Succeeds()
+	other.Owns(some)
+}
