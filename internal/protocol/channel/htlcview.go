@@ -11,7 +11,7 @@ import (
 func (c *Channel) ViewHTLCs(r *op.ListHTLCs) iter.Seq[op.HTLC] {
 	return func(yield func(op.HTLC) bool) {
 		for _, h := range c.commits.HTLCs() {
-			if r.Wants(c.Alias, h.Hash) && !c.Closed() && !yield(op.HTLC{
+			if r.Wants(c.Alias, h.Hash) && c.inFlight(h) && !yield(op.HTLC{
 				Hash: h.Hash, Channel: c.Alias, Peer: c.Peer, Online: c.Online(), Incoming: h.Incoming,
 				Amount: h.Amount, Expiry: h.Expiry, Status: c.htlcStatus(h), Since: h.AddedAt.Time(),
 			}) {
@@ -19,6 +19,12 @@ func (c *Channel) ViewHTLCs(r *op.ListHTLCs) iter.Seq[op.HTLC] {
 			}
 		}
 	}
+}
+
+// inFlight does not wait for the end of a close, which takes the whole delay of our balance.
+func (c *Channel) inFlight(h *commitments.HTLC) bool {
+	r := c.resolver()
+	return !c.Closed() && (r == nil || !r.monitor.Ended(!h.Incoming, h.ID, c.env.Height))
 }
 
 func (c *Channel) htlcStatus(h *commitments.HTLC) op.HTLCStatus {

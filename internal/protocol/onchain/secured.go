@@ -38,6 +38,12 @@ func (c *Monitor) Decided(id uint64, before, height int32) bool {
 	return finalAt(c.state.Close.Height, height) && (c.state.HTLCs[i].Preimage != nil || !(&pass{Monitor: c}).closedWith(i))
 }
 
+// Ended reports whether the chain, read up to a height, has had the last word on an HTLC, whoever has its money.
+func (c *Monitor) Ended(offered bool, id uint64, height int32) bool {
+	_, o := c.htlcAndOutput(offered, id)
+	return finalAt(c.state.Close.Height, height) && (o == nil || finalAt(o.SpentAt, height))
+}
+
 func finalAt(mined, height int32) bool { return chain.Depth(mined, height) >= chain.FinalDepth }
 
 // htlcAndOutput returns an HTLC's index in the snapshot, or -1, and its output in the close, or nil.
