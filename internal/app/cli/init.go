@@ -228,6 +228,7 @@ func (p *plan) configs() ([]*config.Config, error) {
 		return nil, err
 	}
 	if p.machines > 1 {
+		base.Cluster.Founders = p.machines
 		for i := range p.machines {
 			base.Cluster.Machines = append(base.Cluster.Machines, config.Machine{Mesh: mesh[i], Peer: listen[i]})
 		}

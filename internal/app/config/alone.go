@@ -16,7 +16,7 @@ func (d Dir) BecomeCluster(machines []Machine, others Dir, apis, tlsHosts []stri
 		return nil, err
 	}
 	before, readErr := os.ReadFile(path)
-	section, err := (&Config{Cluster: Cluster{BeganAlone: true, Machines: machines}}).render("cluster")
+	section, err := (&Config{Cluster: Cluster{BeganAlone: true, Founders: len(machines), Machines: machines}}).render("cluster")
 	if err := errors.Join(readErr, err); err != nil {
 		return nil, err
 	}
@@ -31,7 +31,7 @@ func (d Dir) BecomeCluster(machines []Machine, others Dir, apis, tlsHosts []stri
 	}
 	var configs []*Config
 	for i, api := range apis {
-		c, err := first.Joining(Cluster{Self: i + 1, Machines: machines}, api)
+		c, err := first.Joining(Cluster{Self: i + 1, Founders: len(machines), Machines: machines}, api)
 		if err != nil {
 			return nil, err
 		}

@@ -53,6 +53,14 @@ func (m Machine) Check(meshName, peerName string) error {
 
 func (c Cluster) founders() int { return cmp.Or(c.Founders, len(c.Machines), 1) }
 
+// foundersKey is the setting that founders goes by.
+func (c Cluster) foundersKey() string {
+	if c.Founders != 0 {
+		return "cluster.founders"
+	}
+	return "cluster.machines"
+}
+
 // Joining returns the settings for another machine of the same node.
 func (c Config) Joining(cluster Cluster, api string) (*Config, error) {
 	c.Cluster, c.API, c.Peer.Listen = cluster, c.API.at(api), cluster.Machines[cluster.Self].Peer

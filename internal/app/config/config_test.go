@@ -191,3 +191,16 @@ func TestOnlyAHubForwardsUnasked(t *testing.T) {
 	_, err := Parse([]byte("network = \"regtest\"\nrole = \"phone\"\n[forwarding]\nenable = true\n"))
 	require.ErrorContains(t, err, "peer.always_on")
 }
+
+// 0.6.0 wrote no count of founders.
+func TestAFounderStartsOnceItsListHasAnAddedMachine(t *testing.T) {
+	d, c, secrets := Dir(t.TempDir()), clustered(), NewSecrets(consensus.Regtest)
+	require.Zero(t, c.Cluster.Founders)
+	require.NoError(t, d.Create(c, secrets))
+	c.Cluster.Machines = append(c.Cluster.Machines, Machine{Mesh: "added:1", Peer: "added:2"})
+	require.NoError(t, d.Claim(c, secrets.Seed))
+	require.Equal(t, 3, d.Replica(c, secrets.Seed).Founders)
+
+	c.Cluster.Founders = 4
+	require.ErrorContains(t, d.Claim(c, secrets.Seed), "wrong cluster.founders")
+}

@@ -46,7 +46,7 @@ func (d Dir) writeIdentity(id identity) error {
 }
 
 // Claim refuses a data directory that was made for another seed or other fixed settings. It takes
-// over an empty one only in a cluster, where the other machines can refill it.
+// over an empty one only in a cluster, where the other machines can refill it. Settings that do not count the founders get the directory's count.
 func (d Dir) Claim(c *Config, seed keys.Root) error {
 	if err := keys.CheckRoot(seed, c.Consensus()); err != nil {
 		return err
@@ -81,6 +81,9 @@ func (d Dir) Claim(c *Config, seed keys.Root) error {
 	if c.Cluster.BeganAlone && have.Machines == 1 { // The records' own label keeps them from running alone again.
 		have.Machines = want.Machines
 	}
+	if c.Cluster.Founders == 0 && have.Machines >= MinMachines && have.Machines < want.Machines { // The rest of the list were added later.
+		c.Cluster.Founders, want.Machines = have.Machines, have.Machines
+	}
 	for _, f := range []struct {
 		name       string
 		have, want any
@@ -89,7 +92,7 @@ func (d Dir) Claim(c *Config, seed keys.Root) error {
 		{"seed", "node " + have.NodeID, "node " + want.NodeID},
 		{"role", have.Role, want.Role},
 		{"shards", have.Shards, want.Shards},
-		{"cluster.machines", have.Machines, want.Machines},
+		{c.Cluster.foundersKey(), have.Machines, want.Machines},
 		{"cluster.self", have.Machine, want.Machine},
 	} {
 		if f.have != f.want {
