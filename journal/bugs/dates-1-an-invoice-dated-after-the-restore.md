@@ -17,8 +17,10 @@ See `TestARetryOfAFinishedPaymentIsUnknownIfItsPayeesClockIsALittleAhead` and `T
 **A third fix** takes two more signs, also after a restore from the seed. An invoice that is dated over a minute in the future shows that its date means nothing. And a payee refuses a paid invoice,
 so `rejected` gets a margin of 26 hours, which covers any wrong time zone. See `TestARetryOfAFinishedPaymentIsUnknownWhileItsInvoiceIsDatedInTheFuture` and `TestARetryThatAPayeeInAnotherTimeZoneRefusesIsUnknown`.
 
-**No fix is possible for the rest** (`TestOpenBugARetryOfAFinishedPaymentFailsIfItsPayeesClockIsOverADayAhead`). Once its date has passed, an old invoice from a fast clock has the bytes of a new one from a true clock.
-The restored disk is the same in both cases, and so is the failure: BOLT 4 has one code for a paid invoice and a cancelled one. One must read `unknown` and the other `failed`. Any margin only moves the line, and with no line no payment could ever fail again.
-A retryable failure also stays `failed`, so that clients go on to the final answer.
+**A fourth fix** stops going by the date. Once its date has passed, an old invoice from a fast clock has the bytes of a new one from a true clock, and BOLT 4 has one code for a paid invoice and a cancelled one.
+So any margin only moves the line, and we had called the rest unfixable. But the caller can tell them apart. A retry that names its history is refused as it comes, and a node now knows [for how long](stale-3-a-retry-after-a-restore-pays-twice.md) keys with no history may be retries.
+For that time the final failure of such a key's invoice reads `unknown`, whatever its date. See `TestARetryWithNoHistoryIsUnknownThoughItsPayeesClockIsOverADayAhead`, which was the expected failure, and `TestAFailedInvoiceIsUnknownAfterARestoreOnlyForAKeyWithNoHistory`.
 
-**Cost.** For those 30 days, each new payment of the node's own looks through its shard's active channels. A new invoice within those margins reads `unknown` where it has only failed.
+**What is left** is stale-3's: a wallet that is restored from its seed alone awaits no retries, and has only the margins (`TestOpenBugAWalletFromItsSeedCallsALateInvoiceFailed`).
+
+**Cost.** For those 30 days, each new payment of the node's own looks through its shard's active channels. A new invoice within those margins reads `unknown` where it has only failed. So does any that a key with no history pays, until `recover --retries-ended` or for 30 days.

@@ -6,8 +6,8 @@ Found by the model that tested the fixes for restores. It is pledge-7 again: a p
 
 **Fix.** A run that begins unconfirmed notes the date of its newest payment or invoice. `Reviewer.Inherits` and the review cover all up to that date. Nothing new is stored, since each such start reads it again.
 
-An invoice that no list shows, such as an offer's, has no row to give that date. One that is newer than every row, and than the new clock, is still taken for new.
+No list shows the invoice of a Lightning address, or an offer's whose payment has begun, so such a run also reads the dates of its open invoices.
 
-**Test.** `TestAPayeeThatResumesOnASlowClockDeniesNoPayment`.
+**Tests.** `TestAPayeeThatResumesOnASlowClockDeniesNoPayment` and `TestAPayeeThatResumesOnASlowClockDeniesNoPaymentToItsAddress`.
 
 **Cost.** Until the slow clock passes that date, new invoices are held like old ones, and become `unknown` if the state proves stale.

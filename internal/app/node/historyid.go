@@ -45,7 +45,7 @@ func WithoutHistory(ctx context.Context) context.Context {
 	return context.WithValue(ctx, noHistoryKey{}, true)
 }
 
-// lacksHistory is for op.BindKey.NoHistory.
+// lacksHistory is for the NoHistory of a request that goes to the shard of a key or a hash.
 func (n *Node) lacksHistory(ctx context.Context, key string) (bool, error) {
 	if ctx.Value(noHistoryKey{}) == nil {
 		return false, nil

@@ -27,6 +27,10 @@ func (n *Node) pay(ctx context.Context, arrived time.Time, r op.Pay, obstacle er
 	}
 	to := n.shardOf(r.Hash[:])
 	r.Bind = nil
+	var err error
+	if r.NoHistory, err = n.lacksHistory(ctx, string(r.Hash[:])); err != nil {
+		return nil, err
+	}
 	switch {
 	case r.Key == "":
 		r.Key = NewKey()

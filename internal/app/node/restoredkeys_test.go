@@ -1,11 +1,13 @@
 package node
 
 import (
+	"context"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"harborlane.example/spliced/internal/base/ln"
 	"harborlane.example/spliced/internal/contract/op"
 	"harborlane.example/spliced/internal/lab/rig"
 )
@@ -48,4 +50,19 @@ func failBeforeTheProof(t *testing.T, fast time.Duration) {
 	require.Equal(t, 1, again.Attempts, "only some payees refuse a repeat")
 	require.Equal(t, op.PaymentUnknown, send(onlyBound.Key).Status)
 	require.Equal(t, op.PaymentSucceeded, send("l").Status)
+}
+
+func TestAFailedInvoiceIsUnknownAfterARestoreOnlyForAKeyWithNoHistory(t *testing.T) {
+	onStage(t, func(s *stage) {
+		s.hub.RollBack(s.hub.Backup())
+		s.hub.Recover()
+		s.wait(30 * time.Hour)
+		status := func(ctx context.Context, hash byte) op.PaymentStatus {
+			p, err := s.machine().Pay(ctx, &op.Pay{Payee: s.phone.ID, Hash: ln.Hash{hash}, Amount: 1000, FinalDelta: 144, Issued: s.Now().Unix()})
+			require.NoError(s.t, err)
+			return p.Status
+		}
+		require.Equal(s.t, op.PaymentUnknown, status(WithoutHistory(s.t.Context()), 1))
+		require.Equal(s.t, op.PaymentFailed, status(s.t.Context(), 2))
+	})
 }

@@ -65,7 +65,7 @@ const (
 	KeyClaims Feature = 10
 	// AwaitedChannels is the list of those that have yet to confirm a resumed wallet, and op.Recovery.Unconfirmed.
 	AwaitedChannels Feature = 10
-	// AwaitedRetries is op.BindKey.NoHistory, op.Recover.RetriesEnded, and a review's record of that.
+	// AwaitedRetries is NoHistory in op.BindKey and op.Pay, op.Recover.RetriesEnded, and a review's record of that.
 	AwaitedRetries Feature = 10
 	// LostSignatures is recovery.Guard.LostThrough.
 	LostSignatures Feature = 10

@@ -28,7 +28,7 @@ func (p *Pay) Walk(w *codec.Walker) {
 		w.Array(p.Keysend[:])
 	}
 	listed, noted, blinded := len(p.Outlets) > 0, p.Note != nil, len(p.Paths) > 0
-	w.Flags(&p.ShortOnion, &p.NoFee, &p.MultiPart, &p.NeedsTrust, &listed, &p.LocalOnion, &noted, &blinded, &p.LocalRelay)
+	w.Flags(&p.ShortOnion, &p.NoFee, &p.MultiPart, &p.NeedsTrust, &listed, &p.LocalOnion, &noted, &blinded, &p.LocalRelay, &p.NoHistory)
 	if noted && codec.Present(w, &p.Note) {
 		p.Note.walk(w)
 	}

@@ -161,7 +161,7 @@ func New(env group.Env, box *mail.Box, channels Channels, cfg Config) *Switch {
 		Payer: sw.payer, Offer: sw.offerOwn, HasPayout: func(hash ln.Hash) bool { return sw.Recovery.HasPayout(hash) }, Refusals: cfg.Refusals,
 	})
 	sw.Invoices = invoices.New(sw.shard, channels, sw.Restore, invoices.Config{FinalDelta: cfg.FinalDelta, DateUnknown: cfg.DateUnknown, Refunded: sw.Payments.Refunded})
-	sw.Restore.Start(restore.Tables{Payment: sw.Payments.Review, Invoice: sw.Invoices.Review}, cfg.Imprint, sw.Invoices.NextExpiry())
+	sw.Restore.Start(restore.Tables{Payment: sw.Payments.Review, Invoice: sw.Invoices.Review, NewestOpen: sw.Invoices.NewestOpen}, cfg.Imprint, sw.Invoices.NextExpiry())
 	sw.Recovery = losthtlcs.New(sw.shard, channels, (*recoveryHost)(sw), sw.payer, losthtlcs.Config{Policy: cfg.Policy, Trampoline: cfg.Trampoline, RoutingPeers: cfg.RoutingPeers})
 	return sw
 }

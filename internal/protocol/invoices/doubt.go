@@ -2,10 +2,13 @@ package invoices
 
 import (
 	"slices"
+	"time"
 
 	"harborlane.example/spliced/internal/base/ln"
 	"harborlane.example/spliced/internal/contract/htlc"
+	"harborlane.example/spliced/internal/contract/keyspace"
 	"harborlane.example/spliced/internal/contract/op"
+	"harborlane.example/spliced/internal/protocol/switchkit"
 )
 
 // This file has what a restore does to an invoice. Package restore says which are in doubt.
@@ -15,6 +18,18 @@ func (reg *Registry) Review(row *op.Invoice) {
 	if row.Status != op.InvoicePaid && row.Status != op.InvoiceReversed && row.Status != op.InvoiceUnknown {
 		reg.invoice(row.Hash)
 	}
+}
+
+// NewestOpen returns the date of the newest open invoice that can expire, or the zero time.
+func (reg *Registry) NewestOpen() (newest time.Time) {
+	reg.env.Scan([]byte(keyspace.InvoiceExpiries), nil, func(key, _ []byte) bool {
+		_, hash := parseExpiryKey(key)
+		if inv := switchkit.Load[invoice](reg.env, switchkit.HashKey(keyspace.Invoices, hash)); inv != nil && inv.Created.After(newest) {
+			newest = inv.Created
+		}
+		return true
+	})
+	return newest
 }
 
 // doubtInvoice makes an invoice unknown if the review would, since a lost state may have been paid for it.

@@ -1,6 +1,7 @@
 package onchain_test
 
 import (
+	"crypto/sha256"
 	"testing"
 	"time"
 
@@ -94,16 +95,26 @@ func TestARetryThatAPayeeInAnotherTimeZoneRefusesIsUnknown(t *testing.T) {
 	require.Equal(t, op.PaymentUnknown, rig.Answer[op.Payment](w.World, call).Status)
 }
 
-// By then the invoice has the bytes of a new one.
-func TestOpenBugARetryOfAFinishedPaymentFailsIfItsPayeesClockIsOverADayAhead(t *testing.T) {
+// By then the invoice has the bytes of a new one. A retry that names its history is refused before it gets here.
+func TestARetryWithNoHistoryIsUnknownThoughItsPayeesClockIsOverADayAhead(t *testing.T) {
 	t.Parallel()
 	w := newPhoneTown(t)
 	old := w.payer.Backup()
 	p := w.payer.Pay(w.payee, stake.Msat())
 	p.Succeeds()
 	w.Run()
-	status := w.retryLateInvoice(old, p, 30*time.Hour, 30*time.Hour)
-	openbugs.Expect(t, "dates-1", status != op.PaymentFailed, "a payment that was made does not read as failed", status)
+	p.Request.(*op.Pay).NoHistory = true
+	require.Equal(t, op.PaymentUnknown, w.retryLateInvoice(old, p, 30*time.Hour, 30*time.Hour))
+
+	fresh := *p.Request.(*op.Pay)
+	fresh.Keysend = nil
+	fails := func(key string, noHistory bool) {
+		fresh.Key, fresh.Hash, fresh.Issued, fresh.NoHistory = key, sha256.Sum256([]byte(key)), w.Now().Unix(), noHistory
+		require.Equal(t, op.PaymentFailed, rig.Ask[op.Payment](w.payer.Node, new(fresh)).Status, key)
+	}
+	fails("with a history", false)
+	w.payer.Shard().Ask(&op.Recover{RetriesEnded: true})
+	fails("after the retries", true)
 }
 
 func TestARetryOfAFinishedPaymentIsUnknownOnceItsLateInvoiceHasExpired(t *testing.T) {
@@ -136,4 +147,21 @@ func TestARetryOfAFinishedPaymentIsUnknownOnceItsLateInvoiceHasExpired(t *testin
 		pay.Hash, pay.Issued = ln.Hash{1}, w.Now().Unix()
 		require.Equal(t, op.Invalid, expired().(*op.Refused).Error.Code)
 	}
+}
+
+func TestOpenBugAWalletFromItsSeedCallsALateInvoiceFailed(t *testing.T) {
+	t.Parallel()
+	w := newPhoneTown(t)
+	p := w.payer.Pay(w.payee, stake.Msat())
+	p.Succeeds()
+	w.Run()
+	pay := *p.Request.(*op.Pay)
+	pay.Issued, pay.NoHistory, pay.Channel = w.Now().Add(30*time.Hour).Unix(), true, 0
+	w.payer.RestoreSeed(1)
+	w.Heal()
+	w.Mine(10)
+	w.Sim.Skip(30 * time.Hour)
+	w.Mine(1)
+	status := rig.Ask[op.Payment](w.payer.Node, &pay).Status
+	openbugs.Expect(t, "dates-1", status != op.PaymentFailed, "a payment that was made does not read as failed", status)
 }

@@ -23,9 +23,9 @@ func (snd *Sender) doubtFailure(p *payment, pay *op.Pay, failure *op.Error) *op.
 	switch {
 	case snd.restore.MayBeRepeated(p.Created, p.Status):
 		return errMayBeRepeated
-	case snd.restore.MayReuseLostKey(p.Created, failure.Code), snd.restore.SeemsToPredate(pay.Issued, p.Created):
+	case snd.restore.MayReuseLostKey(p.Created), snd.restore.SeemsToPredate(pay.Issued, p.Created):
 		return errMayPredate(failure)
-	case !snd.restore.MayPredate(pay.Issued, p.Created, failure.Code) && !snd.restore.MayRetryLostKey(pay, p.Created):
+	case !snd.restore.MayPredate(pay, p.Created, failure.Code) && !snd.restore.MayRetryLostKey(pay, p.Created):
 		return nil
 	case failure.Code.Retryable():
 		return errThisTry(*failure)
@@ -106,7 +106,7 @@ func (snd *Sender) doubtPayment(p *payment) (changed bool) {
 	}
 	switch since, frozen := snd.restore.Frozen(); {
 	case !snd.restore.Covers(p.Created):
-		if p.Status != op.PaymentFailed || !snd.restore.MayReuseLostKey(p.Created, p.Failure.Code) {
+		if p.Status != op.PaymentFailed || !snd.restore.MayReuseLostKey(p.Created) {
 			return false
 		}
 		p.Failure = errMayPredate(p.Failure)

@@ -148,7 +148,7 @@ func (snd *Sender) pay(c *group.Call, pay *op.Pay) {
 		request := *pay
 		request.Key, request.Bind, request.Note = "", nil, nil
 		snd.shard.Feed.Annotate(pay)
-		if !snd.restore.MayPredate(pay.Issued, p.Created, op.Rejected) && !snd.restore.MayRetryLostKey(pay, p.Created) {
+		if !snd.restore.MayPredate(pay, p.Created, op.Rejected) && !snd.restore.MayRetryLostKey(pay, p.Created) {
 			request.Issued = 0
 		}
 		p.Status, p.Failure, p.Ended, p.Flight = op.PaymentPending, nil, time.Time{}, &flight{Request: &request}

@@ -3,6 +3,7 @@ package restore
 import (
 	"time"
 
+	"harborlane.example/spliced/internal/contract/group"
 	"harborlane.example/spliced/internal/contract/keyspace"
 	"harborlane.example/spliced/internal/contract/op"
 	"harborlane.example/spliced/internal/protocol/switchkit"
@@ -25,7 +26,7 @@ func (rv *Reviewer) Covers(created time.Time) bool {
 
 // MissedByWalk reports whether a record of that date, which no listing has, may be the stale disk's. It is in doubt for as long as it lasts.
 func (rv *Reviewer) MissedByWalk(created time.Time) bool {
-	return rv.review != nil && !created.After(rv.review.restoredBy())
+	return rv.review != nil && !created.After(group.Sooner(rv.review.Ceiling, rv.review.until()))
 }
 
 // Frozen reports whether the stale disk was found before it had decided anything, and when its run began. It must have been found.
@@ -69,11 +70,11 @@ func (rv *Reviewer) JustResumed(at time.Time) bool {
 	return rv.review != nil && min(at.Sub(rv.review.restoredBy()).Abs(), at.Sub(rv.recovered).Abs()) <= retriedFor
 }
 
-// MayReuseLostKey reports whether a payment was begun on a stale disk before the proof came, and could be tried again after that failure.
-// A lost state may have paid its key under another hash, as a keysend or a payment to an address.
-func (rv *Reviewer) MayReuseLostKey(created time.Time, failure op.Code) bool {
+// MayReuseLostKey reports whether a payment was begun on a stale disk before the proof came. However it has failed,
+// a lost state may have paid its invoice, or its key under another hash, as a keysend or a payment to an address.
+func (rv *Reviewer) MayReuseLostKey(created time.Time) bool {
 	r := rv.review
-	if r == nil || !failure.Retryable() || created.After(r.Halted) {
+	if r == nil || created.After(r.Halted) {
 		return false
 	}
 	// Once the clock has gone back, new payments have such dates too. But none is begun during the review, or is dated in the future.
@@ -93,11 +94,14 @@ const (
 // It is safe to try, since a payee refuses a paid invoice. But a failure does not show that it is unpaid.
 // A wallet from its seed gets no plain slack: it has no channel yet, so its user would meet that doubt at every first payment.
 // A hub does, since even its own machines' clocks differ.
-func (rv *Reviewer) MayPredate(issued int64, begun time.Time, failure op.Code) bool {
-	r, date := rv.review, time.Unix(issued, 0)
+// No margin covers every clock, so the date counts for nothing while a key with no history may be a lost state's.
+func (rv *Reviewer) MayPredate(pay *op.Pay, begun time.Time, failure op.Code) bool {
+	r, date := rv.review, time.Unix(pay.Issued, 0)
 	switch {
-	case r == nil || issued == 0:
+	case r == nil || pay.Issued == 0:
 		return false
+	case pay.NoHistory && rv.AwaitsRetries():
+		return true
 	case rv.Forgetful() && date.Sub(begun) > usualSkew:
 		return true
 	case failure == op.Rejected:

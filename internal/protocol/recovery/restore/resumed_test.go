@@ -328,3 +328,41 @@ func TestAPayeeThatResumesOnASlowClockDeniesNoPayment(t *testing.T) {
 		require.Equal(t, "unknown", s.invoice())
 	}
 }
+
+// No listing has the invoice of a Lightning address.
+func TestAPayeeThatResumesOnASlowClockDeniesNoPaymentToItsAddress(t *testing.T) {
+	s := newSale(t, true)
+	preimage := *s.pay.Keysend
+	s.pay.Keysend, s.pay.Secret, s.pay.FinalDelta = nil, [32]byte{1}, 144
+	rig.Ask[op.Invoice](s.payee.Node, &op.AddInvoice{
+		Hash: s.pay.Hash, Preimage: &preimage, Secret: s.pay.Secret, Amount: amount, FinalDelta: 144, Expires: s.Now().Add(invoiceLife), Requested: true,
+	})
+	disk := s.payee.Backup()
+	require.Equal(t, "succeeded", s.ask(s.payer, s.pay))
+	s.Advance(time.Second)
+	s.Sim.SetClock(t, -time.Minute)
+	s.payee.ResumeOpen(disk)
+	s.Advance(3 * time.Minute)
+	require.Equal(t, "open", s.invoice(), "although it is past its expiry")
+	s.Heal()
+	s.end(s.payee)
+	require.Equal(t, "unknown", s.invoice())
+}
+
+func TestAFinalFailureBetweenAnUnnoticedRestoreAndItsProofBecomesUnknown(t *testing.T) {
+	s := newSale(t, false)
+	disk := s.payer.Backup()
+	require.Equal(t, "succeeded", s.ask(s.payer, s.pay))
+	s.Advance(time.Second)
+	s.payer.Restore(disk)
+	s.Advance(time.Second)
+	retry := *s.pay
+	retry.NoFee = true
+	call := s.payer.Call(&retry)
+	s.Advance(time.Minute)
+	failed := rig.Answer[op.Payment](s.World, call)
+	require.False(t, failed.Failure.Code.Retryable(), failed.Failure)
+	s.Heal()
+	s.end(s.payer)
+	require.Equal(t, "unknown", s.payment())
+}

@@ -48,6 +48,8 @@ type Reviewer struct {
 type Tables struct {
 	Payment func(*op.Payment)
 	Invoice func(*op.Invoice)
+	// NewestOpen dates the newest open invoice, which no listing may have. It reads them all.
+	NewestOpen func() time.Time
 }
 
 // New must be followed by Start.

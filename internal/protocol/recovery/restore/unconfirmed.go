@@ -32,7 +32,7 @@ func (rv *Reviewer) Await(channels []ln.ShortID) {
 
 func (rv *Reviewer) noteResumed() {
 	if rv.resumed = rv.Unconfirmed(); rv.resumed {
-		rv.newest = rv.afterAllRecords()
+		rv.newest = slices.MaxFunc([]time.Time{rv.afterAllRecords(), rv.tables.NewestOpen()}, time.Time.Compare)
 	}
 }
 

@@ -1,7 +1,7 @@
 """A hub of three founders has gained a fourth machine. That one loses its host, and gets new addresses as operations.md says:
 "edit `cluster.machines` on every machine and restart it". Every machine must start, and the hub must settle.
 
-The control also writes `founders = 3`, which that page does not ask for.
+The control also writes `founders = 3`, unless `init` has.
 """
 import os
 import sys
@@ -28,7 +28,7 @@ def scene(lab):
     added.start(wait=False)
     for founder in hub.machines[:3]:
         founder.edit(r"^\]", f'  {{ mesh = "{LOOPBACK}:{new_mesh}", peer = "{LOOPBACK}:{new_listen}" }},\n]')
-        if CONTROL:
+        if CONTROL and "\nfounders = " not in open(os.path.join(founder.dir, "spliced.toml")).read():
             founder.edit(r"^self = ", "founders = 3\nself = ")
         founder.stop()
         founder.start(wait=False)
