@@ -1,11 +1,15 @@
 # sounder-4: a full wallet goes on growing until it is detached
 
-Open. Found by the model that tested upgrades, as a variant that the fix of [roll-5](roll-5-a-wallet-at-its-quota.md) misses. With a quota of 2 MiB, 385 refused payments or 248 received keysends detached a full wallet.
+**Found by** the model that tested upgrades, as a variant that the fix of [roll-5](roll-5-a-wallet-at-its-quota.md) misses. With a quota of 2 MiB, 385 refused payments or 248 received keysends detached a full wallet.
 
-**Cause.** A refused call still stores its audit record and its key, and keysends are not refused.
+**Cause.** A refused call still stored its audit record and its key, and keysends were not refused.
 
-**So far** a pass that does not fit stops, and leaves the last sixteenth of the quota to records ([sounder-3](sounder-3-the-upgrade-fills-a-vault.md)). That only puts it off. `PruneHistory` attaches such a wallet again.
+**Fix.** While the wallet is full, a payment's or an invoice's new key is refused before it is stored, and such a call's audit record goes to the process's log. A key that it knows is still answered.
+A payment that has no stored invoice, which means a keysend or one for an offer, gets a temporary failure, and a Lightning address gives no invoice. An earlier invoice can still be paid.
 
-**The fix to try** is to refuse before the audit record and the key are written, and to fail keysends and invoice requests while the wallet is full. It has not been built: a retry of a payment that has succeeded must still get its answer, and the audit log promises a record of each call.
+**Tests.** `phone.TestAFullWalletStoresNothingOfTheCallsThatItRefuses`. The finder's [script](scripts/sounder-4.py) passes after 1,500 refusals. It took the wallet to stay full, which held only because of the bug, so it now fills it again if a pass has made room.
 
-**Test.** `TestOpenBugRowsThatAFullWalletStillTakesDetachIt`.
+**Cost.** `ListAuditLog` lacks those refusals and repeats. A hub's refund waits until the wallet has room.
+
+**What is left** (`TestOpenBugRowsThatAFullWalletStillTakesDetachIt`). Whatever a full wallet must still do adds rows: withdrawals, closes, and the penalty history of any HTLC above dust that a peer offers, even if it is failed.
+So does each call of a named token, which the control group records before it may begin. `PruneHistory` attaches such a wallet again.

@@ -38,7 +38,12 @@ type auditedCall struct {
 	op.AuditRecord
 	node    *node.Node
 	request proto.Message
+	// onlyLogged says that it is a payment's or an invoice's, and that the wallet's vault was full as it began.
+	onlyLogged bool
 }
+
+// makesHistory lists the recorded methods that a wallet with a full vault refuses, unless they repeat an earlier call.
+var makesHistory = []string{"PayInvoice", "PayLightningAddress", "PayOffer", "Keysend", "CreateInvoice"}
 
 // audited returns nil for a call that is not recorded.
 func audited(v *visit, n *node.Node, method string, request proto.Message) *auditedCall {
@@ -56,7 +61,9 @@ func audited(v *visit, n *node.Node, method string, request proto.Message) *audi
 // begin makes only a named token's call wait for the control group, which may refuse it.
 func (c *auditedCall) begin(ctx context.Context, named *op.Token) (err error) {
 	if named == nil {
-		c.node.AuditSpool().Add(c.AuditRecord)
+		if c.onlyLogged = slices.Contains(makesHistory, c.Method) && c.node.VaultStatus().Full; !c.onlyLogged {
+			c.node.AuditSpool().Add(c.AuditRecord)
+		}
 		return nil
 	}
 	begin := &op.BeginCall{Nonce: named.Nonce}
@@ -96,6 +103,10 @@ func (c *auditedCall) end(ctx context.Context, answer any, failure *op.Error, lo
 	} else {
 		c.Outcome = op.Succeeded
 		c.Cost, c.Reference = resultOf(answer)
+	}
+	if c.onlyLogged && c.node.VaultStatus().Full { // It has begun nothing, and its retries must not use up the room for a close.
+		log.Info("audit", auditlog.Attrs(&c.AuditRecord)...)
+		return
 	}
 	c.node.AuditSpool().Add(c.AuditRecord)
 	// Payments are too many for the process's log.

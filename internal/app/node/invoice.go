@@ -200,7 +200,7 @@ func (n *Node) bindInvoice(ctx context.Context, r *NewInvoice) (*op.Invoice, err
 	}
 	// The key also stands for whether it may buy a channel. A repeat may bring another limit or token.
 	b.Former, b.Digest = b.Digest, sha256.Sum256(strconv.AppendBool(b.Digest[:], r.Buy != nil))
-	if _, err := n.storeBinding(ctx, b); r.Buy == nil || err != nil {
+	if _, err := n.bindHistory(ctx, b); r.Buy == nil || err != nil {
 		return nil, err
 	}
 	if earlier, err := n.GetInvoice(ctx, get); err == nil && earlier.Key == r.Key {

@@ -73,6 +73,14 @@ func (n *Node) storeBinding(ctx context.Context, b *op.BindKey) (*op.Bound, erro
 	return n.storeBindingOn(ctx, n.shardOf([]byte(b.Key)), b)
 }
 
+// bindHistory is storeBinding for a payment or an invoice. A wallet whose vault is full makes neither, and so keeps no new key for one.
+func (n *Node) bindHistory(ctx context.Context, b *op.BindKey) (*op.Bound, error) {
+	if n.VaultStatus().Full {
+		return callKeyed[op.Bound](ctx, n, n.arrival(ctx), n.shardOf([]byte(b.Key)), b, nil)
+	}
+	return n.storeBinding(ctx, b)
+}
+
 func (n *Node) storeBindingOn(ctx context.Context, shard group.Index, b *op.BindKey) (*op.Bound, error) {
 	bound, err := call[op.Bound](ctx, n, shard, b)
 	return bound, unheard(err)

@@ -119,7 +119,7 @@ func (n *Node) fetchOnce(ctx context.Context, arrived time.Time, key string, cho
 	}
 	b.Former = kept
 	if obstacle != nil && chosen {
-		if _, err := n.storeBinding(ctx, &op.BindKey{Key: key, Digest: kept, Former: b.Digest, NoHistory: b.NoHistory}); err != nil {
+		if _, err := n.bindHistory(ctx, &op.BindKey{Key: key, Digest: kept, Former: b.Digest, NoHistory: b.NoHistory}); err != nil {
 			return "", err
 		}
 	}

@@ -112,7 +112,7 @@ func (n *Node) Keysend(ctx context.Context, r *Keysend) (*op.Payment, error) {
 		tag := ln.NewKeysendTag(n.ring.Secret("keysend tag", b.Digest[:]), r.Payee)
 		b.Salt = append(tag[:], b.Salt...)[:op.TaggedSaltSize]
 	}
-	bound, err := n.storeBinding(ctx, b)
+	bound, err := n.bindHistory(ctx, b)
 	if err != nil {
 		return nil, err
 	}

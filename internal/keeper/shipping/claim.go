@@ -153,7 +153,7 @@ func (s *Shipper) News() recovery.VaultNews {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	news := s.news
-	news.Detached, s.news = s.state != Attached, recovery.VaultNews{}
+	news.Detached, news.Full, s.news = s.state != Attached, s.acked.full, recovery.VaultNews{}
 	if news.Forgetful {
 		s.gates[shard].storeFirst()
 	}

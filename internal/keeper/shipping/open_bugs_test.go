@@ -16,7 +16,7 @@ func TestOpenBugAReplacedDeviceActsAfterARollback(t *testing.T) {
 	openbugs.Expect(t, "rollback-1", !*left, "a replaced device does nothing binding that its successor lacks")
 }
 
-// The audit log, the keys of refused calls, and received keysends are such rows.
+// A named token's audit records and the penalty history are such rows.
 func TestOpenBugRowsThatAFullWalletStillTakesDetachIt(t *testing.T) {
 	b := newBench(t, 1)
 	b.vault.Quota.Bytes = 1 << 20

@@ -45,7 +45,8 @@ var errFull = op.Errorf(op.Unavailable, "the wallet is near its vault's quota, s
 func addsHistory(request any) bool {
 	switch r := op.Unscoped(request).(type) {
 	case *op.Keyed:
-		return addsHistory(r.Request)
+		_, binds := r.Request.(*op.BindKey) // Only a payment's or an invoice's key is bound in this way.
+		return binds || addsHistory(r.Request)
 	case *op.Pay, *op.AddInvoice:
 		return true
 	}

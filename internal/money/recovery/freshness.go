@@ -55,6 +55,8 @@ type Disk struct {
 type VaultNews struct {
 	// Detached says that the vault keeps the node from its peers.
 	Detached bool
+	// Full says that the wallet is so near its quota that it makes no invoice or payment.
+	Full bool
 	// Restored says that the rows have come from the vault. Forgetful says that it has lost entries, and with them perhaps
 	// the claim of another device. Each is said once.
 	Restored, Forgetful bool

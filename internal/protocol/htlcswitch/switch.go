@@ -92,9 +92,10 @@ type Config struct {
 	FinalDelta uint32
 	// DateUnknown, if set, says that the clock may be far off, so that no invoice may expire.
 	DateUnknown func() bool
-	// Refusals, ShortOfSpace, Feed, History, Meter, Observer and Log may be nil.
+	// Refusals, ShortOfSpace, VaultFull, Feed, History, Meter, Observer and Log may be nil.
 	Refusals     *refusal.Ledger
 	ShortOfSpace func() bool
+	VaultFull    func() bool
 	Feed         *feed.Feed
 	History      *forwards.Recorder
 	Meter        *meter.Meter
@@ -160,7 +161,7 @@ func New(env group.Env, box *mail.Box, channels Channels, cfg Config) *Switch {
 	sw.Payments = payments.New(sw.shard, channels, sw.Restore, payments.Config{
 		Payer: sw.payer, Offer: sw.offerOwn, HasPayout: func(hash ln.Hash) bool { return sw.Recovery.HasPayout(hash) }, Refusals: cfg.Refusals,
 	})
-	sw.Invoices = invoices.New(sw.shard, channels, sw.Restore, invoices.Config{FinalDelta: cfg.FinalDelta, DateUnknown: cfg.DateUnknown, Refunded: sw.Payments.Refunded})
+	sw.Invoices = invoices.New(sw.shard, channels, sw.Restore, invoices.Config{FinalDelta: cfg.FinalDelta, DateUnknown: cfg.DateUnknown, VaultFull: cfg.VaultFull, Refunded: sw.Payments.Refunded})
 	sw.Restore.Start(restore.Tables{Payment: sw.Payments.Review, Invoice: sw.Invoices.Review, NewestOpen: sw.Invoices.NewestOpen}, cfg.Imprint, sw.Invoices.NextExpiry())
 	sw.Recovery = losthtlcs.New(sw.shard, channels, (*recoveryHost)(sw), sw.payer, losthtlcs.Config{Policy: cfg.Policy, Trampoline: cfg.Trampoline, RoutingPeers: cfg.RoutingPeers})
 	return sw

@@ -143,6 +143,9 @@ func (reg *Registry) Arrive(from switchkit.Upstream, in *htlc.Incoming, payload 
 	if in.Refuse && !p.mayBeClaimed || reg.shard.Congested(to) {
 		return &onion.Failure{Code: onion.TemporaryNodeFailure, Cause: switchkit.RefusalCause(in)}
 	}
+	if reg.vaultFull() && !p.mayBeClaimed && reg.invoice(in.Hash) == nil { // Any stranger can send a keysend, or pay an offer.
+		return new(switchkit.UnsyncedFailure)
+	}
 	reg.adopt(in.Hash, payload, p.mayBeClaimed)
 	reg.shard.Deliver(to, letter)
 	return nil

@@ -96,7 +96,7 @@ func (reg *Registry) JudgePrice(from ln.NodeID, m *lnwire.PriceOffer) *lnwire.Pr
 
 // AddRequested stores an invoice that a payer has asked for, and reports whether it could.
 func (reg *Registry) AddRequested(add *op.AddInvoice) bool {
-	if reg.shard.Unable() != nil || reg.dateUnknown() || reg.shard.ShardOf(add.Hash[:]) != reg.env.Self() {
+	if reg.shard.Unable() != nil || reg.vaultFull() || reg.dateUnknown() || reg.shard.ShardOf(add.Hash[:]) != reg.env.Self() {
 		return false
 	}
 	_, added := reg.addInvoice(add).(*op.Invoice)

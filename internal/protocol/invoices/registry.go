@@ -29,6 +29,8 @@ type Config struct {
 	FinalDelta uint32
 	// DateUnknown, if set, says that the clock may be far off, so that no invoice may expire.
 	DateUnknown func() bool
+	// VaultFull, if set, says that the wallet may store no new invoice.
+	VaultFull func() bool
 	// Refunded is told of each keysend that gives back some of a payment of ours.
 	Refunded func(payment ln.Hash, amount ln.Msat)
 }
@@ -117,3 +119,5 @@ func (reg *Registry) Release() {
 	maps.DeleteFunc(reg.sets, func(hash ln.Hash, _ *set) bool { return !reg.shard.Slots.OwnsKey(hash[:]) })
 	maps.DeleteFunc(reg.settlings.byHash, func(hash ln.Hash, _ *settling) bool { return !reg.shard.Slots.OwnsKey(hash[:]) })
 }
+
+func (reg *Registry) vaultFull() bool { return reg.cfg.VaultFull != nil && reg.cfg.VaultFull() }

@@ -15,8 +15,12 @@ def scene(lab):
     relay = Relay(lab, vault)
     phone = Wallet(lab, "phone", vault.address(relay), vault.token())
     channel = phone.join()
-    while within(2, lambda: phone.call("CreateInvoice", timeout=8, amount_msat=1000, description="x" * 600), 1):
-        pass
+
+    def fill():
+        while within(2, lambda: phone.call("CreateInvoice", timeout=8, amount_msat=1000, description="x" * 600), 1):
+            pass
+
+    fill()
     assert "makes no invoice or payment" in phone.vault()["alarm"] and phone.vault()["status"] == "attached"
     bill, once, before = hub.invoice(10), key(), relay.carried
     for tries in range(1, 1501):
@@ -24,7 +28,11 @@ def scene(lab):
             phone.call("GetBalance")
             continue
         paid, refusal = attempt(phone.pay, bill, timeout=10, idempotency_key=once)
-        assert not paid and refusal.retryable, refusal
+        if paid:  # The end of a pass has made a little room.
+            fill()
+            bill, once = hub.invoice(10), key()
+            continue
+        assert refusal.retryable, refusal
         if "makes no invoice or payment" not in refusal.message:
             break
     time.sleep(6)

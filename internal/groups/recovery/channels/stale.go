@@ -45,6 +45,7 @@ func (s *Host) heedVault() {
 	}
 	news := s.Vault()
 	s.Shared.SetDetached(news.Detached)
+	s.Shared.VaultFull = news.Full
 	if !news.Restored && !news.Forgetful {
 		return
 	}

@@ -69,9 +69,9 @@ type Node struct {
 	Caveats chain.Caveats
 	// ChainUnsynced says that what the peers say cannot be checked against the chain just now.
 	ChainUnsynced bool
-	// Detached is as in recovery.VaultNews.
-	Detached bool
-	Grace    GracePeriod
+	// Detached and VaultFull are as in recovery.VaultNews.
+	Detached, VaultFull bool
+	Grace               GracePeriod
 	// Watched counts the blocks that have been found while these channels were running, and Missed is
 	// how far the last block has raised Height without being one of them.
 	Watched, Missed int32
