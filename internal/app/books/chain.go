@@ -23,6 +23,10 @@ type mined struct {
 	key string
 }
 
+func unexplained(tx *op.WalletTx) *mined {
+	return &mined{WalletTx: tx, left: (tx.Received - tx.Spent).Msat()}
+}
+
 // account is a channel, with its Balance brought up to date as entries are made.
 type account struct {
 	op.ChannelBooks
@@ -54,8 +58,8 @@ func (x *export) wallet() (txs []*mined) {
 		var sum ln.Msat
 		eachControlRow(x, rowsOf(op.WalletTable, pageRows), func(_ []byte, tx *op.WalletTx) {
 			if tx.Height <= wallet.Height {
-				change := (tx.Received - tx.Spent).Msat()
-				txs, sum = append(txs, &mined{WalletTx: tx, left: change}), sum+change
+				m := unexplained(tx)
+				txs, sum = append(txs, m), sum+m.left
 			}
 		})
 		if sum == x.summary.Wallet {
@@ -107,6 +111,10 @@ func (x *export) chain(txs []*mined) {
 	}
 }
 
+func withdrawalPages(after []byte) op.Request {
+	return &op.ListWithdrawals{After: after, Limit: pageRows}
+}
+
 // withdrawals finds the keys of their transactions. Format 5 did not record the replacement of one of everything,
 // which is then known by its address and by what it spent.
 func (c *onChain) withdrawals() {
@@ -115,8 +123,7 @@ func (c *onChain) withdrawals() {
 		spent ln.Sat
 	}
 	replaced := map[sweep][]string{}
-	request := func(after []byte) op.Request { return &op.ListWithdrawals{After: after, Limit: pageRows} }
-	eachControlRow(c.export, request, func(key []byte, w *op.Withdrawal) {
+	eachControlRow(c.export, withdrawalPages, func(key []byte, w *op.Withdrawal) {
 		if tx := c.byID[w.Answer.TxID]; tx != nil {
 			tx.key, tx.To = string(key), w.Script
 		} else if s := (sweep{string(w.Script), w.Answer.Amount + w.Answer.Fee}); w.Amount == 0 && !w.Lost {
@@ -148,7 +155,7 @@ func (c *onChain) deposits() {
 
 func (tx *mined) deposit(paid op.Paid) ledger.Entry {
 	amount := paid.Amount.Msat()
-	return ledger.Entry{At: tx.At, Kind: ledger.Deposit, Reference: tx.TxID.String(), Script: paid.Script, Sums: ledger.Move(amount, ledger.Others, ledger.Wallet)}
+	return ledger.Entry{At: tx.At, Kind: ledger.Deposit, Reference: tx.TxID.String(), TxID: tx.TxID, Script: paid.Script, Sums: ledger.Move(amount, ledger.Others, ledger.Wallet)}
 }
 
 // fund enters a channel's part in a transaction.
@@ -156,7 +163,7 @@ func (c *onChain) fund(id chainhash.Hash, e ledger.Entry) {
 	if tx := c.byID[id]; tx != nil {
 		tx.left, tx.funds, e.At = tx.left-e.Wallet, true, tx.At
 	}
-	e.Reference = id.String()
+	e.Reference, e.TxID = id.String(), id
 	c.enter(e)
 }
 
@@ -229,12 +236,12 @@ func (c *onChain) settlements() {
 // remainder enters what a transaction did besides its work for channels.
 func (c *onChain) remainder(tx *mined) {
 	sums := ledger.Move(tx.left+tx.Fee.Msat(), ledger.Others, ledger.Wallet).And(tx.Fee.Msat(), ledger.Wallet, ledger.Fees)
-	e := ledger.Entry{At: tx.At, Reference: tx.TxID.String(), Sums: sums}
+	e := ledger.Entry{At: tx.At, Reference: tx.TxID.String(), TxID: tx.TxID, Sums: sums}
 	switch {
 	case e.Sums == ledger.Sums{}:
 		return
 	case e.Amount > 0 && tx.Swept && !tx.funds: // A lost state has swept a channel that this one never had.
-		c.enter(ledger.Entry{At: tx.At, Kind: ledger.Close, Reference: tx.Parent.String(), Sums: ledger.Move(e.Amount, ledger.Others, ledger.Channels)})
+		c.enter(ledger.Entry{At: tx.At, Kind: ledger.Close, Reference: tx.Parent.String(), TxID: tx.TxID, Sums: ledger.Move(e.Amount, ledger.Others, ledger.Channels)})
 		e.Kind, e.Sums = ledger.Sweep, ledger.Move(e.Amount, ledger.Channels, ledger.Wallet)
 	case e.Amount > 0:
 		e.Kind, e.Script = ledger.Deposit, tx.Script

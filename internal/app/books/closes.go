@@ -45,7 +45,7 @@ func (c *onChain) sweeps() {
 		before := a.Balance
 		if recovered(a) && tx.left > 0 {
 			a.Balance += tx.left
-			c.enter(ledger.Entry{At: tx.At, Kind: ledger.Close, Channel: a.Channel, Reference: a.ClosingTx.String(), Sums: ledger.Move(tx.left, ledger.Others, ledger.Channels)})
+			c.enter(ledger.Entry{At: tx.At, Kind: ledger.Close, Channel: a.Channel, Reference: a.ClosingTx.String(), TxID: tx.TxID, Sums: ledger.Move(tx.left, ledger.Others, ledger.Channels)})
 		}
 		sums := ledger.Move(tx.left, ledger.Channels, ledger.Wallet)
 		a.Balance, tx.left = a.Balance-tx.left, 0
@@ -54,7 +54,7 @@ func (c *onChain) sweeps() {
 		} else {
 			c.enterWindfall(a, tx.At, sums.Wallet)
 		}
-		c.enter(ledger.Entry{At: tx.At, Kind: ledger.Sweep, Channel: a.Channel, Reference: tx.TxID.String(), Sums: sums})
+		c.enter(ledger.Entry{At: tx.At, Kind: ledger.Sweep, Channel: a.Channel, Reference: tx.TxID.String(), TxID: tx.TxID, Sums: sums})
 	}
 }
 

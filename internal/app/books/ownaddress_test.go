@@ -26,7 +26,7 @@ func TestAWithdrawalToAnAddressOfOursIsAlsoADeposit(t *testing.T) {
 		require.Equal(t, request.Key, out.Key)
 		require.Equal(t, request.Script, out.Script)
 		require.Contains(t, x.entries, ledger.Entry{
-			At: out.At, Kind: ledger.Deposit, Reference: out.Reference, Script: request.Script,
+			At: out.At, Kind: ledger.Deposit, Reference: out.Reference, TxID: out.TxID, Script: request.Script,
 			Sums: ledger.Sums{Wallet: sent.Amount.Msat(), Amount: sent.Amount.Msat()},
 		})
 		require.Len(t, x.entries, 3)

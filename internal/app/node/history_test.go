@@ -80,11 +80,13 @@ func (h *handset) history() []timeline.Entry {
 }
 
 func (h *handset) total() ln.Msat {
-	wallet, err := h.node.GetWallet(h.t.Context(), &op.GetWallet{})
+	return h.balance().Total()
+}
+
+func (h *handset) balance() *Balance {
+	wallet, totals, err := h.node.holdings(h.t.Context(), &op.GetWallet{WithAddresses: true})
 	require.NoError(h.t, err)
-	totals, err := callShards[op.Totals](h.t.Context(), h.node, &op.GetTotals{})
-	require.NoError(h.t, err)
-	return (&Balance{Totals: *totals[0], Wallet: *wallet}).Total()
+	return &Balance{Totals: *totals, Wallet: *wallet}
 }
 
 // finish mines until all is final. The history must then add up to the balance, and the books reconcile. It returns the newest entry of a kind.
@@ -105,6 +107,7 @@ func (h *handset) finish(blocks int, kind timeline.Kind) timeline.Entry {
 	summary, err := h.node.ExportBooks(h.t.Context(), func(*ledger.Entry) error { return nil })
 	require.NoError(h.t, err)
 	require.True(h.t, summary.Reconciled())
+	require.Equal(h.t, summary.Entries.Change(), sum)
 	i := slices.IndexFunc(all, func(e timeline.Entry) bool { return e.Kind == kind })
 	require.GreaterOrEqual(h.t, i, 0, "no %s in %+v", kind, all)
 	return all[i]

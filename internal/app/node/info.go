@@ -4,10 +4,12 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"harborlane.example/spliced/internal/base/ln"
+	"harborlane.example/spliced/internal/contract/group"
 	"harborlane.example/spliced/internal/contract/op"
 )
 
@@ -34,7 +36,7 @@ func (n *Node) Info() Info {
 	}
 }
 
-// Balance is the node's money. Each group is read at its own moment, so money that moves between
+// Balance is the node's money. A hub's groups are each read at their own moment, so money that moves between
 // them meanwhile may be counted in both or in neither.
 type Balance struct {
 	op.Totals
@@ -47,11 +49,8 @@ type Balance struct {
 	Reserve ln.Msat
 }
 
-// Total is all that the node owns. A splice that has a candidate counts as done, as it does in the wallet's sums.
-func (b *Balance) Total() ln.Msat {
-	w := &b.Wallet
-	return b.Local + b.Opening + b.Closing + (b.PendingIn - b.PendingOut + w.Spendable + w.Pending + w.Reserved + w.AnchorReserve).Msat()
-}
+// Total is all that the node owns.
+func (b *Balance) Total() ln.Msat { return b.With(&b.Wallet) }
 
 // reserves reads the channels one by one, since the totals of evicted ones have no reserve.
 func (n *Node) reserves(ctx context.Context) (sum ln.Msat, _ error) {
@@ -89,25 +88,55 @@ func (n *Node) unreadBelow() int32 {
 // Balance adds up the channels of every shard, and reads the wallet.
 func (n *Node) Balance(ctx context.Context) (*Balance, error) {
 	trouble := n.VaultStatus().Trouble // It may end between the reading and the answer.
-	var wallet *op.Wallet
-	var reading errgroup.Group
-	reading.Go(func() (err error) {
-		wallet, err = n.GetWallet(ctx, &op.GetWallet{WithAddresses: true})
-		return err
-	})
 	var reserve ln.Msat
+	var reading errgroup.Group
 	reading.Go(func() (err error) {
 		reserve, err = n.reserves(ctx)
 		return err
 	})
-	shards, err := callShards[op.Totals](ctx, n, &op.GetTotals{})
+	wallet, totals, err := n.holdings(ctx, &op.GetWallet{WithAddresses: true})
 	if err := cmp.Or(err, reading.Wait()); err != nil {
 		return nil, err
 	}
-	b := &Balance{Wallet: *wallet, Totals: op.Totals{Stale: wallet.Stale}, Omission: n.Sight().Omission, UnreadBelow: n.unreadBelow(), Reserve: reserve}
-	for _, totals := range shards {
-		b.Add(totals)
-	}
+	b := &Balance{Wallet: *wallet, Totals: *totals, Omission: n.Sight().Omission, UnreadBelow: n.unreadBelow(), Reserve: reserve}
 	b.Stale = cmp.Or(b.Stale, trouble, n.VaultStatus().Trouble)
 	return b, nil
+}
+
+// The groups of a phone are read again every cutWait until they agree, for up to cutPatience.
+const (
+	cutWait     = 10 * time.Millisecond
+	cutPatience = 3 * time.Second
+)
+
+// holdings reads the wallet and then the channels. It waits out a block or a letter that has reached only one of them, and else says that they are stale.
+func (n *Node) holdings(ctx context.Context, r *op.GetWallet) (*op.Wallet, *op.Totals, error) {
+	for patience := time.Now().Add(cutPatience); ; {
+		read, err := call[op.Wallet](ctx, n, group.Control, r)
+		if err != nil {
+			return nil, nil, err
+		}
+		shards, err := callShards[op.Totals](ctx, n, &op.GetTotals{})
+		if err != nil {
+			return nil, nil, err
+		}
+		wallet, totals := *read, &op.Totals{Stale: read.Stale}
+		for _, one := range shards {
+			totals.Add(one)
+		}
+		if !n.cfg.Coordinator {
+			totals.Show(&wallet)
+		}
+		switch apart := n.keepsHistory() && wallet.Cut != shards[0].Cut; {
+		case !apart || totals.Stale != "" || n.VaultStatus().Trouble != "":
+			return &wallet, totals, nil
+		case time.Now().After(patience):
+			totals.Stale = "money may be moving between the wallet and a channel"
+			return &wallet, totals, nil
+		}
+		select {
+		case <-ctx.Done():
+		case <-time.After(cutWait):
+		}
+	}
 }

@@ -137,6 +137,8 @@ func TestOneFailedShardFailsAListing(t *testing.T) {
 	n, _ := scripted(1, 7, func(to group.Index, request any) any {
 		if to == group.Shard(5) {
 			return op.Errorf(op.Busy, "overloaded")
+		} else if to == group.Control {
+			return &op.Wallet{}
 		}
 		return &op.Totals{}
 	})
@@ -158,7 +160,7 @@ func TestBalanceKeepsPendingApart(t *testing.T) {
 		b.Add(&shard)
 	}
 	require.Equal(t, op.Totals{
-		Local: 30, Spendable: 12, Receivable: 4, LargestSpendable: 7, LargestReceivable: 4, InFlight: 1, PendingIn: 100, PendingOut: 30, Opening: 40, Closing: 7000,
+		Local: 30, Spendable: 12, Receivable: 4, LargestSpendable: 7, LargestReceivable: 4, InFlight: 3, PendingIn: 100, PendingOut: 30, Opening: 40, Closing: 7000,
 	}, b.Totals)
 }
 

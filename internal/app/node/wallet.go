@@ -35,21 +35,11 @@ func (n *Node) checkAddressesRead(ctx context.Context) error {
 
 // GetWallet returns the node's money on chain. Its sums leave out what the channels show as being spliced in, and have what is being spliced out to it.
 func (n *Node) GetWallet(ctx context.Context, r *op.GetWallet) (*op.Wallet, error) {
-	wallet, err := call[op.Wallet](ctx, n, group.Control, r)
-	if err != nil || n.cfg.Coordinator {
-		return wallet, err
+	if n.cfg.Coordinator {
+		return call[op.Wallet](ctx, n, group.Control, r)
 	}
-	shards, err := callShards[op.Totals](ctx, n, &op.GetTotals{})
-	if err != nil {
-		return nil, err
-	}
-	shown := *wallet
-	for _, totals := range shards {
-		for _, splice := range totals.Unshown {
-			shown.Show(splice)
-		}
-	}
-	return &shown, nil
+	wallet, _, err := n.holdings(ctx, r)
+	return wallet, err
 }
 
 // Withdraw pays from the on-chain wallet.

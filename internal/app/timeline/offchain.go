@@ -2,12 +2,16 @@ package timeline
 
 import (
 	"harborlane.example/spliced/internal/base/codec"
+	"harborlane.example/spliced/internal/base/ln"
 	"harborlane.example/spliced/internal/contract/op"
+	"harborlane.example/spliced/internal/money/ledger"
 )
 
-func offChain(t *op.Timeline) (entries []Entry) {
+// offChain gives a payment that has succeeded what unplaced has for its hash.
+func offChain(t *op.Timeline, unplaced map[ln.Hash]ln.Msat) (entries []Entry) {
 	for i, row := range t.Payments.Rows {
-		e := payment(codec.Stored[op.Payment](row.Value))
+		p := codec.Stored[op.Payment](row.Value)
+		e := payment(p, unplaced[p.Hash])
 		e.Note, e.place = t.Notes[i], row.Key
 		entries = append(entries, e)
 	}
@@ -23,16 +27,18 @@ var paymentStatuses = map[op.PaymentStatus]Status{
 	op.PaymentPending: Pending, op.PaymentSucceeded: Succeeded, op.PaymentFailed: Failed, op.PaymentUnknown: Unknown,
 }
 
-func payment(p *op.Payment) Entry {
+func payment(p *op.Payment, further ln.Msat) Entry {
 	e := identify(Payment, p.Hash, p.Key)
 	e.Status, e.At, e.Peer, e.Hash, e.Key = paymentStatuses[p.Status], p.Created, p.Payee, p.Hash, p.Key
-	e.Amount, e.Fee = p.Amount-p.Undelivered+p.Refunded, p.Fee // A refund is listed as a receipt.
+	e.Amount, e.Fee = p.Amount-ledger.CameBack(p), p.Fee
 	e.Change = -e.Amount - e.Fee
-	if p.Status == op.PaymentSucceeded {
+	if row, moved := ledger.OfPayment(p); moved {
 		e.Preimage = &p.Preimage
+		e.book(row.And(ledger.CameBack(p), ledger.Others, ledger.Channels).And(further, ledger.Others, ledger.Channels))
 	} else if p.Failure != nil {
 		e.Reason = p.Failure.Message
 	}
+	e.total()
 	return e
 }
 
@@ -44,7 +50,11 @@ var receiptStatuses = map[op.InvoiceStatus]Status{
 func receipt(inv *op.Invoice) Entry {
 	e := identify(Receipt, inv.Hash)
 	e.Status, e.At, e.Hash, e.Key, e.Channel = receiptStatuses[inv.Status], inv.Paid, inv.Hash, inv.Key, inv.Channel
-	e.Amount, e.Fee, e.Change = inv.Received+inv.FeeKept, inv.FeeKept, inv.Received-inv.Reversed
+	e.Amount, e.Fee, e.Change = inv.Received+inv.FeeKept, inv.FeeKept, inv.Received
 	e.Description, e.Invoice = inv.Description, inv.Text
+	if row, moved := ledger.OfInvoice(inv); moved {
+		e.book(row.And(inv.Reversed, ledger.Channels, ledger.Others))
+	}
+	e.total()
 	return e
 }

@@ -1,6 +1,8 @@
-// Package timeline derives a wallet's one history from the rows that its groups keep for other ends. It does no I/O.
+// Package timeline derives a wallet's one history from its books.
 //
-// Payments and receipts are read a page at a time. The rows on chain are few and explain each other, so each page is given them all.
+// It adds up no money of its own. An entry's change is the sum of the ledger's rows that belong to it, and each row belongs to
+// one entry, so the history comes to what the export does. Requests and channels only name the entries, and estimate the pending ones.
+// Payments and receipts are read a page at a time. The other rows are few and explain each other, so each page reads them all.
 package timeline
 
 import (
@@ -13,9 +15,13 @@ import (
 
 	"github.com/btcsuite/btcd/chainhash/v2"
 
+	"harborlane.example/spliced/internal/app/books"
 	"harborlane.example/spliced/internal/base/ln"
+	"harborlane.example/spliced/internal/chain"
+	"harborlane.example/spliced/internal/contract/group"
 	"harborlane.example/spliced/internal/contract/op"
 	"harborlane.example/spliced/internal/groupkit/feed"
+	"harborlane.example/spliced/internal/money/ledger"
 )
 
 // Kind says what an Entry records.
@@ -74,6 +80,26 @@ type Entry struct {
 
 	// place orders it among the rows of op.Timeline.
 	place []byte
+	// rows adds up those of the ledger that belong to it, if booked.
+	rows   ledger.Sums
+	booked bool
+	// funded says that it is an opening which we have paid for.
+	funded bool
+	// estimated says that it is a close whose last row has yet to come.
+	estimated bool
+}
+
+// book gives the entry a row of the ledger.
+func (e *Entry) book(row ledger.Sums) {
+	e.rows.Add(row)
+	e.booked = true
+}
+
+// total replaces the estimates by the sums of the rows. Only an entry that is pending may have moved money that is in none.
+func (e *Entry) total() {
+	if e.booked || e.Status != Pending {
+		e.Fee, e.Change = e.rows.Fee, e.rows.Change()
+	}
 }
 
 // identify names an entry by what cannot change in its life.
@@ -82,14 +108,35 @@ func identify(kind Kind, parts ...any) Entry {
 	return Entry{Kind: kind, ID: hex.EncodeToString(sum[:16])}
 }
 
-// Page returns up to size entries after a key, and the key for the next page, which is nil after the last.
-func Page(t *op.Timeline, rows *OnChain, after []byte, size int) (entries []Entry, next []byte) {
-	for _, e := range rows.entries(t.Changing) {
+// Read returns up to size entries after a key, and the key for the next page, which is nil after the last.
+// incoming lists what the mempool pays the wallet.
+func Read(source books.Source, incoming func(*op.Wallet) []chain.Incoming, after []byte, size int) (entries []Entry, next []byte, _ error) {
+	answer, err := source.Ask(group.Control, &op.GetWallet{WithAddresses: true})
+	if err != nil {
+		return nil, nil, err
+	}
+	wallet := answer.(*op.Wallet)
+	unmined := incoming(wallet)
+	rows, err := books.ReadWallet(source, wallet.Height)
+	// The invoices come last, so that one which a splice has just delivered is no longer arriving.
+	for answer = (&op.Timeline{Indexing: true}); err == nil && answer.(*op.Timeline).Indexing; {
+		answer, err = source.Ask(group.Shard(0), &op.ReadTimeline{After: after, Limit: size})
+	}
+	if err != nil {
+		return nil, nil, err
+	}
+	t := answer.(*op.Timeline)
+	entries, next = page(t, match(rows, unmined, t), after, size)
+	return entries, next, nil
+}
+
+func page(t *op.Timeline, m *matcher, after []byte, size int) (entries []Entry, next []byte) {
+	for _, e := range m.entries() {
 		if e.place = placeOf(&e); bytes.Compare(e.place, after) > 0 {
 			entries = append(entries, e)
 		}
 	}
-	entries = append(entries, offChain(t)...)
+	entries = append(entries, offChain(t, m.unplaced)...)
 	for _, list := range []*op.Rows{&t.Payments, &t.Receipts} {
 		if list.More && (next == nil || bytes.Compare(list.Last(), next) < 0) {
 			next = list.Last()
@@ -100,11 +147,6 @@ func Page(t *op.Timeline, rows *OnChain, after []byte, size int) (entries []Entr
 	slices.SortFunc(entries, func(a, b Entry) int { return bytes.Compare(a.place, b.place) })
 	if len(entries) > size {
 		entries, next = entries[:size], entries[size-1].place
-	}
-	for i, e := range entries {
-		if e.Status == Failed {
-			entries[i].Fee, entries[i].Change = 0, 0
-		}
 	}
 	return entries, next
 }

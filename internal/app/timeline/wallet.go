@@ -1,8 +1,8 @@
 package timeline
 
 import (
+	"bytes"
 	"cmp"
-	"maps"
 	"slices"
 	"time"
 
@@ -11,41 +11,8 @@ import (
 	"harborlane.example/spliced/internal/base/ln"
 	"harborlane.example/spliced/internal/chain"
 	"harborlane.example/spliced/internal/contract/op"
+	"harborlane.example/spliced/internal/money/ledger"
 )
-
-// OnChain is all of a node's rows about the chain.
-type OnChain struct {
-	// Height is the wallet's.
-	Height   int32
-	Incoming []chain.Incoming
-	Txs      []*op.WalletTx
-	// Withdrawals are by idempotency key.
-	Withdrawals map[string]*op.Withdrawal
-	Splices     []*op.Splice
-	Resizes     []*op.Resized
-	Openings    []*op.Opening
-	Closed      []*op.ChannelBooks
-}
-
-// matcher gives each of the wallet's transactions to the request or the channel that made it.
-type matcher struct {
-	*OnChain
-	byID map[chainhash.Hash]*op.WalletTx
-	// explained has the transactions whose fee and outputs an entry has counted, apart from any deposit.
-	explained map[chainhash.Hash]bool
-}
-
-func (rows *OnChain) entries(changing []op.ChannelBooks) []Entry {
-	m := &matcher{OnChain: rows, byID: map[chainhash.Hash]*op.WalletTx{}, explained: map[chainhash.Hash]bool{}}
-	for _, tx := range rows.Txs {
-		m.byID[tx.TxID] = tx
-	}
-	entries := slices.Concat(m.withdrawals(), m.splices(), m.channels(changing), m.incoming())
-	for _, tx := range rows.Txs {
-		entries = append(entries, m.rest(tx)...)
-	}
-	return entries
-}
 
 func (m *matcher) statusOf(tx *op.WalletTx) Status {
 	return succeededIf(tx != nil && tx.Height > 0 && m.Height-tx.Height+1 >= chain.FinalDepth)
@@ -62,9 +29,9 @@ func minedAt(tx *op.WalletTx) time.Time {
 	return tx.At
 }
 
-func (m *matcher) withdrawals() (entries []Entry) {
+func (m *matcher) nameWithdrawals() {
 	for key, w := range m.Withdrawals {
-		e, tx := identify(Withdrawal, key), m.byID[w.Answer.TxID]
+		e, tx := identify(Withdrawal, key), m.txs[w.Answer.TxID]
 		if tx == nil && w.Created.IsZero() {
 			continue // Nothing dates it. A replacement that was mined is listed by itself.
 		}
@@ -74,69 +41,35 @@ func (m *matcher) withdrawals() (entries []Entry) {
 		if w.Lost {
 			e.Status, e.Reason = Failed, "another transaction has spent its coins"
 		}
-		entries, m.explained[e.TxID] = append(entries, e), true
+		m.add(e)
 	}
-	return entries
 }
 
-// deposit is what one transaction pays one address.
-func deposit(id chainhash.Hash, paid op.Paid) Entry {
-	e := identify(Deposit, id, paid.Script)
-	e.Status, e.TxID, e.Script, e.Amount, e.Change = Pending, id, paid.Script, paid.Amount.Msat(), paid.Amount.Msat()
-	return e
-}
-
-func (m *matcher) incoming() []Entry {
-	byID := map[string]Entry{}
-	for _, in := range m.Incoming {
-		if m.byID[in.OutPoint.Hash] == nil {
-			e := deposit(in.OutPoint.Hash, op.Paid{Script: in.Script, Amount: in.Amount})
-			e.Amount += byID[e.ID].Amount
-			e.Change = e.Amount
-			byID[e.ID] = e
+// nameDeposits lists those that the books have no row for yet: in the mempool, or in a splice that has not locked.
+// A deposit is what one transaction pays one address.
+func (m *matcher) nameDeposits(incoming []chain.Incoming) {
+	expect := func(id chainhash.Hash, script []byte, amount ln.Sat) {
+		e := m.ofTx(Deposit, id, script)
+		e.Script, e.Amount, e.Change = script, e.Amount+amount.Msat(), e.Change+amount.Msat()
+	}
+	for _, in := range incoming {
+		if m.txs[in.OutPoint.Hash] == nil {
+			expect(in.OutPoint.Hash, in.Script, in.Amount)
 		}
 	}
-	return slices.Collect(maps.Values(byID))
-}
-
-// rest lists a transaction's deposits, and what no request or channel has explained: a fee bump, or the work of a state that is lost.
-func (m *matcher) rest(tx *op.WalletTx) (entries []Entry) {
-	for _, paid := range tx.Deposits {
-		entries = append(entries, deposit(tx.TxID, paid))
-	}
-	if change := besidesDeposits(tx); !m.explained[tx.TxID] && change != 0 {
-		var e Entry
-		switch own := tx.Parent == (chainhash.Hash{}); {
-		case own && change == -tx.Fee.Msat():
-			e = identify(ChainFee, tx.TxID)
-			e.Fee = -change
-		case own:
-			e = identify(Withdrawal, tx.TxID)
-			e.Script, e.Amount, e.Fee = tx.To, -change-tx.Fee.Msat(), tx.Fee.Msat()
-		case tx.Swept:
-			e = identify(Close, tx.TxID)
-			e.Amount = change
-		default: // It is part of a splice.
-			return m.dated(entries, tx)
+	for _, b := range m.Shard.Channels {
+		for _, k := range b.Candidates {
+			for _, r := range k.ByRequest() {
+				if tx := m.txs[r.TxID]; tx != nil && slices.ContainsFunc(tx.Deposits, func(p op.Paid) bool { return bytes.Equal(p.Script, r.Script) }) {
+					expect(r.TxID, r.Script, r.Sent)
+				}
+			}
 		}
-		e.TxID, e.Change = tx.TxID, change
-		entries = append(entries, e)
 	}
-	return m.dated(entries, tx)
 }
 
-func (m *matcher) dated(entries []Entry, tx *op.WalletTx) []Entry {
-	for i := range entries {
-		entries[i].Status, entries[i].At = m.statusOf(tx), minedAt(tx)
-	}
-	return entries
-}
-
-// besidesDeposits is what a transaction adds to the wallet at its change addresses, less what it spends.
-func besidesDeposits(tx *op.WalletTx) ln.Msat {
-	change := tx.Received - tx.Spent
-	for _, paid := range tx.Deposits {
-		change -= paid.Amount
-	}
-	return change.Msat()
+func (m *matcher) enterDeposit(row *ledger.Entry) {
+	e := m.ofTx(Deposit, row.TxID, row.Script)
+	e.book(row.Sums)
+	e.Script, e.Amount = row.Script, e.rows.Amount
 }

@@ -81,6 +81,16 @@ const (
 	LastingAbsences Feature = 10
 )
 
+// A wallet's history and balance.
+const (
+	// AmendedRows is the index of the payments and invoices whose money has not all stayed where it went, and op.Timeline's list of them.
+	AmendedRows Feature = 10
+	// WalletSplices is op.WalletTx.Spliced.
+	WalletSplices Feature = 10
+	// BalanceCuts is op.Cut, and op.Unshown.Share.
+	BalanceCuts Feature = 10
+)
+
 // Wallets and sales.
 const (
 	// BumpLimits stores what a fee limit leaves for the unasked bumps of a wallet's transaction.

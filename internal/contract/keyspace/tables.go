@@ -128,6 +128,7 @@ var (
 	PaymentNotes    = owned("Ep", hashAt(0))   // hash, idempotency key
 	ReceiptIndex    = owned("Er", hashAt(8))   // the inverted time at which an invoice was paid, hash
 	ReceiptProgress = local("Ex")
+	AmendedIndex    = owned("Ey", hashAt(0)) // hash, table
 )
 
 // The control group, which is never divided.

@@ -50,6 +50,8 @@ type WalletTx struct {
 	Swept bool `cbor:"15,keyasint,omitzero"`
 	// Stamp is the time in its block's header, and At when the wallet read that block. The rows of format 8 have none.
 	Stamp UnixTime `cbor:"30,keyasint,omitzero"`
+	// Spliced says that it spends a channel's funding and pays another script, as a splice does. The rows of format 9 do not say.
+	Spliced bool `cbor:"31,keyasint,omitzero"`
 }
 
 // Paid is an amount that went to a script.

@@ -1,6 +1,9 @@
 package op
 
-import "harborlane.example/spliced/internal/base/codec"
+import (
+	"harborlane.example/spliced/internal/base/codec"
+	"harborlane.example/spliced/internal/base/ln"
+)
 
 // Note is what a payment's request said that only the history needs.
 type Note struct {
@@ -30,8 +33,20 @@ type Timeline struct {
 	Payments Rows   `cbor:"2,keyasint"`
 	Notes    []Note `cbor:"3,keyasint"`
 	Receipts Rows   `cbor:"4,keyasint"`
-	// Changing has all the channels that are opening, closing or being spliced.
+	// Changing has all the channels that are opening, closing or being spliced. It leaves out those that are only a peer's word.
+	// A close that has been taken up again has no ClosedAt here.
 	Changing []ChannelBooks `cbor:"5,keyasint"`
+	// Amended has, of any age, what is still to come of each payment or invoice, or has gone back since it was booked.
+	Amended []Amendment `cbor:"6,keyasint,omitzero"`
+}
+
+// Amendment is how far the money of a payment or an invoice is from what it was booked at.
+type Amendment struct {
+	Hash ln.Hash `cbor:"1,keyasint"`
+	// Channel is an invoice's.
+	Channel ln.ShortID `cbor:"2,keyasint"`
+	// Change is positive for what a payment has not delivered, and negative for what an invoice lacks.
+	Change ln.Msat `cbor:"3,keyasint"`
 }
 
 func init() {

@@ -40,6 +40,16 @@ type Totals struct {
 	// A payment has one part, so it can be no larger than what one channel can send or receive.
 	LargestSpendable  ln.Msat `cbor:"14,keyasint,omitzero"`
 	LargestReceivable ln.Msat `cbor:"15,keyasint,omitzero"`
+	// Cut is one shard's, and Add leaves it out.
+	Cut Cut `cbor:"45,keyasint,omitzero"`
+}
+
+// Cut says when a phone's wallet or shard was read: at which block, and after how many letters to and from the other.
+// Money moves between the two only by those, so readings with equal cuts count it once.
+type Cut struct {
+	Height    int32  `cbor:"1,keyasint"`
+	ToShard   uint64 `cbor:"2,keyasint"`
+	ToControl uint64 `cbor:"3,keyasint"`
 }
 
 // Count adds one channel.
@@ -51,6 +61,9 @@ func (t *Totals) Count(c *Channel) {
 	switch c.Status {
 	case ChannelOpening:
 		t.Opening += c.Local
+		if c.Unshown != nil {
+			t.Unshown = append(t.Unshown, *c.Unshown)
+		}
 	case ChannelOpen:
 		t.Local += c.Local
 		if c.Unconfirmed && !c.Opener {
@@ -69,7 +82,6 @@ func (t *Totals) Count(c *Channel) {
 		t.QueuedOut += c.QueuedIn - c.Queued
 	case ChannelClosing, ChannelForceClosing:
 		t.Closing += c.Recovering.Msat()
-		return
 	case ChannelClosed:
 		return
 	}
@@ -96,12 +108,28 @@ func (t *Totals) Add(o *Totals) {
 	t.Stale = cmp.Or(t.Stale, o.Stale)
 }
 
+// With is all that the node owns. A splice that has a candidate counts as done, as it does in the wallet's sums.
+func (t *Totals) With(w *Wallet) ln.Msat {
+	return t.Local + t.Opening + t.Closing + (t.PendingIn - t.PendingOut + w.Spendable + w.Pending + w.Reserved + w.AnchorReserve).Msat()
+}
+
 // Unshown is a splice from or to the wallet whose transaction the wallet does not have, as a settlement's member never does.
 type Unshown struct {
 	Coins []wire.OutPoint `cbor:"1,keyasint"`
 	// Change is what comes back of them, or what a splice-out pays the wallet.
 	Change ln.Sat         `cbor:"2,keyasint"`
 	TxID   chainhash.Hash `cbor:"3,keyasint"`
+	// Share is set in place of the others for a funding of ours that is not mined. It is the channel's part of Opening.
+	Share ln.Msat `cbor:"4,keyasint,omitzero"`
+}
+
+// Show has a wallet's sums count the splices as sent, and leaves out of Opening what the wallet has yet to send.
+func (t *Totals) Show(w *Wallet) {
+	for _, u := range t.Unshown {
+		if w.Show(u); !slices.Contains(w.Sent, u.TxID) {
+			t.Opening -= u.Share
+		}
+	}
 }
 
 // Show has the sums count such a splice as sent, unless the wallet has seen its coins go, or its output come.

@@ -53,6 +53,7 @@ type Wallet struct {
 	// SwapInWaiting is the part of Spendable that was paid to swap-in addresses, and SwapInReason why it has not joined a channel.
 	SwapInWaiting ln.Sat `cbor:"35,keyasint,omitzero"`
 	SwapInReason  string `cbor:"36,keyasint,omitzero"`
+	Cut           Cut    `cbor:"45,keyasint,omitzero"`
 }
 
 // Coin is one unspent output of the wallet.

@@ -28,6 +28,7 @@ func init() {
 	keyspace.Declare(keyspace.PrunedRows, new(op.Pruned))
 	keyspace.Declare(keyspace.WalletRows, new(op.WalletTx))
 	keyspace.Declare(keyspace.PaymentNotes, new(op.Note))
+	keyspace.Declare(keyspace.AmendedIndex, keyspace.Bytes("the key of the payment's or the invoice's row"))
 	keyspace.Declare(keyspace.ReceiptIndex, keyspace.Bytes("the key of the invoice's row"))
 	keyspace.Declare(keyspace.ReceiptProgress, new(indexProgress))
 }

@@ -71,9 +71,7 @@ func (f *Feed) file(value any) {
 	if key := rowKey(value); key != nil {
 		f.env.Put(key, codec.Marshal(f.stamped(brief(value))))
 	}
-	if inv, ok := value.(*op.Invoice); ok {
-		f.indexReceipt(inv)
-	}
+	f.index(value)
 }
 
 // Post adds a row to the ledger. It never replaces one, however alike the two are.

@@ -136,7 +136,7 @@ func Start(cfg Config) group.Start {
 		c.trust = halt.Open(env, cfg.Disk, cfg.Halted, cfg.Log)
 		c.blocks = blockcursor.Open(env, cfg.Chain, cfg.Birth)
 		c.feed = feed.Open(c.blocks.Dated())
-		c.blocks.Glances, c.wallet.Stale = cfg.Glances, c.blocks.Stale
+		c.blocks.Glances, c.wallet.Stale, c.wallet.Cut = cfg.Glances, c.blocks.Stale, c.cut
 		c.wallet.Log, c.wallet.AnchorReserve, c.wallet.Allowed, c.wallet.Feed = cfg.Log, cfg.AnchorReserve, cfg.Allowed, c.feed
 		c.wallet.Pool, c.wallet.Decided = cfg.Pool, c.decided
 		c.wallet.Gap, c.wallet.Restored = cfg.Gap, cfg.Birth != 0 || hasRun
@@ -293,6 +293,14 @@ func (c *control) call(call *group.Call) {
 	if !c.wallet.Call(call) && !c.coordinator.Call(call) && !c.feed.Call(call) && !c.upgrades.Call(call) && !c.tokens.Call(call) && !c.webhooks.Call(call) {
 		call.Reply(op.Errorf(op.Unsupported, "%T is not a request for the control group", call.Request))
 	}
+}
+
+func (c *control) cut() (cut op.Cut) {
+	if !c.Coordinator && format.Has(format.BalanceCuts) {
+		cut.Height = c.blocks.Height()
+		cut.ToShard, cut.ToControl = c.box.Counts(group.Shard(0))
+	}
+	return cut
 }
 
 // tell mails a letter to the owner of its slot.

@@ -3,6 +3,7 @@ package shard
 import (
 	"harborlane.example/spliced/internal/contract/op"
 	"harborlane.example/spliced/internal/protocol/channel"
+	"time"
 )
 
 // viewChanged logs a channel only when its status is new: its connections come and go too often.
@@ -43,7 +44,11 @@ func (s *shard) timeline(r *op.ReadTimeline) *op.Timeline {
 	t := s.feed.Timeline(r)
 	for e := range s.table.All() {
 		if _, posted := channel.PostedBalance(e.Channel); !posted && e.Listed() && !e.Opening.Unproven() {
-			t.Changing = append(t.Changing, *e.Books())
+			b := e.Books()
+			if !e.Closed() { // Its peer's word, or a reorg, has given it more to claim.
+				b.ClosedAt = time.Time{}
+			}
+			t.Changing = append(t.Changing, *b)
 		}
 	}
 	return t

@@ -3,8 +3,10 @@ package shard
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"harborlane.example/spliced/internal/base/codec"
+	"harborlane.example/spliced/internal/base/format"
 	"harborlane.example/spliced/internal/base/ln"
 	"harborlane.example/spliced/internal/contract/group"
 	"harborlane.example/spliced/internal/contract/op"
@@ -25,10 +27,13 @@ type queries struct {
 	buyerDuty func() string
 	// awaited is liquidity.Buyer.Awaited.
 	awaited func() ln.Msat
+	// totalling holds the calls of GetTotals until the end of the Step, when the wallet has been sent word of every change.
+	totalling []*group.Call
 }
 
 func (s *queries) start(r *service.Registry) {
-	service.Answer(r, s.totals)
+	service.OnCall(r, func(_ *op.GetTotals, call *group.Call) { s.totalling = append(s.totalling, call) })
+	r.OnStep(service.Finish, s.answerTotals)
 	service.Answer(r, s.census)
 	service.Answer(r, s.duty)
 	service.Answer(r, s.stake)
@@ -38,8 +43,20 @@ func (s *queries) start(r *service.Registry) {
 	service.OnCall(r, s.listRows)
 }
 
-func (s *queries) totals(*op.GetTotals) *op.Totals {
+func (s *queries) answerTotals() (wake time.Time) {
+	for _, call := range s.totalling {
+		call.Reply(s.totals())
+	}
+	s.totalling = nil
+	return wake
+}
+
+func (s *queries) totals() *op.Totals {
 	totals := &op.Totals{Doubts: s.doubts(), Stale: s.blocks.Stale(), PendingIn: s.awaited().Sat()}
+	if !s.Coordinator && format.Has(format.BalanceCuts) {
+		totals.Cut.Height = s.blocks.Height()
+		totals.Cut.ToControl, totals.Cut.ToShard = s.box.Counts(group.Control)
+	}
 	totals.Add(new(s.pager.evicted.Totals()))
 	for e := range warmed(s.table.From(0)) {
 		if e.Listed() {

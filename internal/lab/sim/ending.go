@@ -58,6 +58,7 @@ func (w *world) end() {
 	for _, c := range w.live() {
 		c.checkBalances()
 	}
+	w.checkHistories()
 
 	w.say("script", "CLOSING EVERY CHANNEL")
 	w.miner.gap = w.hurry
@@ -98,6 +99,7 @@ func (w *world) end() {
 	w.countExactly()
 	w.checkSoundNodes()
 	w.checkExports()
+	w.checkHistories()
 	w.sleep(0)
 }
 

@@ -3,6 +3,8 @@ package ledger
 import (
 	"time"
 
+	"github.com/btcsuite/btcd/chainhash/v2"
+
 	"harborlane.example/spliced/internal/base/ln"
 )
 
@@ -48,7 +50,12 @@ type Entry struct {
 	Channel ln.ShortID
 	// Reference is a txid or a payment hash.
 	Reference string
+	// TxID is the wallet's transaction, the funding or the splice that it is part of. Hash is a Posting's.
+	TxID chainhash.Hash
+	Hash ln.Hash
 	Sums
+	// Delivered is the part of its Amount that payments to us have been booked at already.
+	Delivered ln.Msat
 	// PeerChange is what a Splice added to the peer's balance.
 	PeerChange ln.Sat
 	// Price is the part of its Amount that bought inbound capacity. It is negative for the buyer.

@@ -53,6 +53,9 @@ func (s *Sums) debit(a Account, amount ln.Msat) {
 	}
 }
 
+// Change is what the node's own money has grown by.
+func (s Sums) Change() ln.Msat { return s.Wallet + s.Channels }
+
 // Add adds to each column.
 func (s *Sums) Add(o Sums) {
 	s.Wallet += o.Wallet
@@ -103,5 +106,5 @@ func Owed(at time.Time, channel ln.ShortID, hash ln.Hash, amount ln.Msat) *Posti
 
 // Entry is the posting's line in the books.
 func (p *Posting) Entry() Entry {
-	return Entry{At: p.At, Kind: p.Kind, Channel: p.Channel, Reference: p.Hash.String(), Sums: Move(p.Amount, p.From, p.To)}
+	return Entry{At: p.At, Kind: p.Kind, Channel: p.Channel, Reference: p.Hash.String(), Hash: p.Hash, Sums: Move(p.Amount, p.From, p.To)}
 }

@@ -18,6 +18,17 @@ func OfInvoice(inv *op.Invoice) (Entry, bool) {
 	return Entry{At: inv.Paid, Kind: Receipt, Reference: inv.Hash.String(), Sums: sums, Key: inv.Key, ExternalID: inv.ExternalID}, claimed
 }
 
+// CameBack is the part of a payment's entry that has been returned to its channel. A refund by keysend has a receipt instead.
+func CameBack(p *op.Payment) ln.Msat { return p.Undelivered - p.Refunded }
+
+// Lacks is the part of an invoice's entry that is not in a channel: it has gone back, or has yet to arrive.
+func Lacks(inv *op.Invoice) ln.Msat {
+	if inv.Status == op.InvoiceArriving {
+		return inv.Received
+	}
+	return inv.Reversed
+}
+
 // OfPruned stands in for the entries of a day's payments and invoices that have been deleted.
 func OfPruned(p *op.Pruned) (entries []Entry) {
 	if p.Paid > 0 {
@@ -41,8 +52,8 @@ func OfSplice(r *op.Resized) Entry {
 		price = -r.Sent.Msat()
 	}
 	return Entry{
-		Price: price,
-		At:    r.At, Kind: Splice, Channel: r.Channel, Reference: r.TxID.String(), PeerChange: r.RemoteDelta, Peer: r.Peer, Key: r.Key, Script: r.Script,
+		Price: price, Delivered: max(0, r.Pushed.Msat()), TxID: r.TxID,
+		At: r.At, Kind: Splice, Channel: r.Channel, Reference: r.TxID.String(), PeerChange: r.RemoteDelta, Peer: r.Peer, Key: r.Key, Script: r.Script,
 		Sums: Move(r.LocalDelta.Msat(), Wallet, Channels).And(r.Sent.Msat(), Wallet, Others).And(r.Fee.Msat(), Wallet, Fees).And(r.Pushed.Msat(), Others, Wallet),
 	}
 }
@@ -53,5 +64,5 @@ func OfOpening(o *op.Opening) Entry {
 	if o.Opener {
 		sums = sums.And(o.Start.Capacity.Msat(), Wallet, Others)
 	}
-	return Entry{At: o.Start.At, Kind: Open, Channel: o.Channel, Peer: o.Peer, Reference: o.Start.TxID.String(), Sums: sums}
+	return Entry{At: o.Start.At, Kind: Open, Channel: o.Channel, Peer: o.Peer, Reference: o.Start.TxID.String(), Sums: sums, TxID: o.Start.TxID, Delivered: o.Start.Repaid}
 }

@@ -336,21 +336,18 @@ func (r *resolver) end() {
 	}
 }
 
-// recovering is what a closing channel still has to bring to the wallet, before fees.
+// recovering is what a closing channel still has to bring to the wallet, before fees. A payment that is in flight may bring more.
 func (c *Channel) recovering() ln.Sat {
-	switch {
+	switch r := c.resolver(); {
+	case c.spent() && r != nil:
+		_, claimable := r.monitor.InFlight()
+		return max(0, c.Progress().Pending-claimable)
 	case c.spent():
 		return c.Progress().Pending
 	case c.coop.InWallet():
 		return 0
 	}
-	v := c.commits.Newest()
-	for h := range c.commits.InFlight() {
-		if h.Incoming == (h.Preimage != nil) {
-			v.Ours += h.Amount
-		}
-	}
-	return (v.Ours + c.Splicer.PendingDelta().Msat()).Sat()
+	return (c.commits.Standing().Ours + c.Splicer.PendingDelta().Msat()).Sat()
 }
 
 // Untraced reports whether the channel lives on, on a splice that our state lacks, so that its money is in no balance.

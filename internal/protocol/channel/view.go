@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"strings"
 
+	"harborlane.example/spliced/internal/base/format"
 	"harborlane.example/spliced/internal/base/ln"
 	"harborlane.example/spliced/internal/bolt/lnwire"
 	"harborlane.example/spliced/internal/contract/op"
@@ -29,13 +30,19 @@ func (c *Channel) View() *op.Channel {
 	if c.Opening.Unpaid() {
 		v.Owed = c.Opening.ZeroConf.Owed
 	}
-	now := c.commits.Newest()
+	now := c.commits.Standing()
 	if c.Opening.void() { // no HTLC is in flight, though none was removed
 		paid := c.commits.Paid()
 		now.Ours, now.Theirs = paid.Ours, paid.Theirs
 	}
 	v.Local, v.Remote, v.CommitFeeRate = now.Ours, now.Theirs, now.Rate
 	v.InFlight = v.Capacity.Msat() - v.Local - v.Remote
+	if r := c.resolver(); r != nil && c.spent() {
+		v.InFlight, _ = r.monitor.InFlight()
+	}
+	if v.Status == op.ChannelOpening && c.Opener && c.Opening.Height == 0 && !c.env.Coordinator && format.Has(format.BalanceCuts) {
+		v.Unshown = &op.Unshown{TxID: c.Opening.Start.TxID, Share: v.Local}
+	}
 	if v.Online {
 		v.Synced, v.Paused, v.FeeUpdateDue = c.session.synced, c.pause.Paused(), c.FeeUrgency() != fees.Optional
 		v.Trampoline = c.session.conn.Init.Trampoline

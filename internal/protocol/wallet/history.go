@@ -1,14 +1,17 @@
 package wallet
 
 import (
+	"bytes"
 	"math"
 	"slices"
 	"time"
 
 	"github.com/btcsuite/btcd/chainhash/v2"
+	"github.com/btcsuite/btcd/txscript/v2"
 	"github.com/btcsuite/btcd/wire/v2"
 
 	"harborlane.example/spliced/internal/base/codec"
+	"harborlane.example/spliced/internal/base/format"
 	"harborlane.example/spliced/internal/base/ln"
 	"harborlane.example/spliced/internal/chain"
 	"harborlane.example/spliced/internal/contract/op"
@@ -113,7 +116,14 @@ func (w *Wallet) describe(id chainhash.Hash, tx *wire.MsgTx, unmined map[wire.Ou
 		row.Fee = fee
 	}
 	row.Swept = fromScript && row.Change
+	row.Spliced = format.Has(format.WalletSplices) && slices.ContainsFunc(tx.TxIn, spendsFunding) &&
+		slices.ContainsFunc(tx.TxOut, func(out *wire.TxOut) bool { return txscript.IsPayToWitnessScriptHash(out.PkScript) })
 	return row
+}
+
+// spendsFunding knows an input by the witness of a 2-of-2: an empty item, two signatures and the script.
+func spendsFunding(in *wire.TxIn) bool {
+	return len(in.Witness) == 4 && bytes.HasSuffix(in.Witness[3], []byte{txscript.OP_2, txscript.OP_CHECKMULTISIG})
 }
 
 // books refuses while a replay or a restore has left rows out. The coins lack the same transactions, so no difference would show it.

@@ -139,6 +139,8 @@ type Wallet struct {
 	Feed *feed.Feed
 	// Stale, if set, says why the blocks that it has been given may not be all.
 	Stale func() string
+	// Cut, if set, dates its answers for a reader of the shard's too.
+	Cut func() op.Cut
 
 	Lender   Lender
 	Splitter Splitter
@@ -344,6 +346,9 @@ func (w *Wallet) Call(call *group.Call) bool {
 		view.SwapInWaiting, view.SwapInReason = w.waitingSwapIns()
 		if request.WithAddresses {
 			view.Addresses, view.Sent = w.latestAddresses(), w.sent()
+		}
+		if w.Cut != nil {
+			view.Cut = w.Cut()
 		}
 		call.Reply(view)
 	case *op.GetBooks:

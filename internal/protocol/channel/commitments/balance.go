@@ -44,6 +44,21 @@ func (s *State) Paid() View {
 // Newest holds every update.
 func (s *State) Newest() View { return s.view(s.next) }
 
+// Standing is Newest with every HTLC paid whose preimage we have. The rest of the capacity is in flight.
+func (s *State) Standing() View {
+	v := s.Newest()
+	for h := range s.InFlight() {
+		switch {
+		case h.Preimage == nil:
+		case h.Incoming:
+			v.Ours += h.Amount
+		default:
+			v.Theirs += h.Amount
+		}
+	}
+	return v
+}
+
 func (s *State) view(at cut) View {
 	v := s.Folded()
 	v.Rate = s.rateAt(at)
