@@ -35,6 +35,7 @@ func (h *handset) count(kind timeline.Kind) int {
 
 func TestAPaymentThatACloseLeavesUnknownIsCountedOnce(t *testing.T) {
 	onHandset(t, func(h *handset) {
+		t := h.t
 		h.phone.Hold(h.phone.Far, dust)
 		h.Run()
 		h.phone.Far.Call(&op.Close{Channel: h.phone.Far.Alias, Force: true})
@@ -47,6 +48,7 @@ func TestAPaymentThatACloseLeavesUnknownIsCountedOnce(t *testing.T) {
 
 func TestAReceiptThatACloseLosesIsInTheClose(t *testing.T) {
 	onHandset(t, func(h *handset) {
+		t := h.t
 		held := h.phone.Far.Hold(h.phone, dust)
 		h.Run()
 		h.phone.Far.Out.Hold()
@@ -65,6 +67,7 @@ func TestAReceiptThatACloseLosesIsInTheClose(t *testing.T) {
 func TestACloseLeavesAPaymentInFlight(t *testing.T) {
 	const amount = 400_000_000
 	onHandset(t, func(h *handset) {
+		t := h.t
 		held := h.phone.Hold(h.phone.Far, amount)
 		h.Run()
 		before := h.total()
@@ -83,6 +86,7 @@ func TestACloseLeavesAPaymentInFlight(t *testing.T) {
 
 func TestAPaymentIsNotInFlightOnceItsPreimageIsKnown(t *testing.T) {
 	onHandset(t, func(h *handset) {
+		t := h.t
 		held := h.phone.Hold(h.phone.Far, dust)
 		h.Run()
 		add := rig.Last[*lnwire.UpdateAddHTLC](h.phone.Out)
@@ -95,6 +99,7 @@ func TestAPaymentIsNotInFlightOnceItsPreimageIsKnown(t *testing.T) {
 
 func TestTheBumpOfAPeersSpliceIsInTheHistory(t *testing.T) {
 	onHandset(t, func(h *handset) {
+		t := h.t
 		h.phone.Far.Request(200_000, op.SpliceNow)
 		h.Run()
 		h.phone.Call(&op.BumpSplice{Channel: h.phone.Alias, FeeRate: ln.SatPerVByte(40)})
@@ -107,6 +112,7 @@ func TestTheBumpOfAPeersSpliceIsInTheHistory(t *testing.T) {
 
 func TestAGiftToAChangeAddressIsADeposit(t *testing.T) {
 	onHandset(t, func(h *handset) {
+		t := h.t
 		rig.Ask[op.Withdrawn](h.phone.Node, &op.Withdraw{Key: "change", Script: elsewhere, Amount: 40_000})
 		record, _ := h.Chain.Lookup(h.finish(4, timeline.Withdrawal).TxID)
 		change := record.Tx.TxOut[slices.IndexFunc(record.Tx.TxOut, func(out *wire.TxOut) bool { return out.Value != 40_000 })]
@@ -117,6 +123,7 @@ func TestAGiftToAChangeAddressIsADeposit(t *testing.T) {
 
 func TestAHistoryFromTheSeedHasItsSplices(t *testing.T) {
 	onHandset(t, func(h *handset) {
+		t := h.t
 		for _, amount := range []ln.Sat{280_000, -100_000} {
 			h.phone.Request(amount, op.SpliceNow)
 			h.Advance(time.Minute)
@@ -134,6 +141,7 @@ func TestAHistoryFromTheSeedHasItsSplices(t *testing.T) {
 
 func TestARestoredHistoryDoesNotCallItsBalanceAFee(t *testing.T) {
 	onHandset(t, func(h *handset) {
+		t := h.t
 		backup := h.phone.Backup()
 		h.phone.Call(&op.Close{Channel: h.phone.Alias, Script: bolt3.KeyOutput(other.NodeID())})
 		h.Run()
@@ -148,6 +156,7 @@ func TestARestoredHistoryDoesNotCallItsBalanceAFee(t *testing.T) {
 
 func TestTheTotalCountsAnOpeningOnlyOnceTheWalletHasPaidForIt(t *testing.T) {
 	onHandset(t, func(h *handset) {
+		t := h.t
 		before := h.total()
 		h.phone.Far.Out.HoldAt((&lnwire.FundingSigned{}).Type())
 		h.phone.Call(&op.Open{Key: "open", Channels: []op.NewChannel{{Peer: h.hub.ID, Capacity: 200_000}}})

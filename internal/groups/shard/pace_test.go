@@ -224,7 +224,10 @@ func TestAFundingThatIsNotMinedIsInNoBalanceAndRaisesNoAlarm(t *testing.T) {
 	stranger.Call(&op.Open{Key: "k", Channels: []op.NewChannel{{Peer: node.ID, Capacity: rig.Capacity, Push: rig.Half.Msat()}}})
 	w.Run()
 	on := lnwire.On{ID: node.Channels()[0].ID}
-	totals := func() op.Totals { return *node.ShardOf(stranger.ID[:]).Ask(&op.GetTotals{}).(*op.Totals) }
+	totals := func() (sum op.Totals) {
+		sum.Add(node.ShardOf(stranger.ID[:]).Ask(&op.GetTotals{}).(*op.Totals))
+		return sum
+	}
 	rig.Equal(w, "the totals while it opens", totals(), op.Totals{})
 
 	for range 3 {
