@@ -17,8 +17,9 @@ type MarkKeeper interface {
 }
 
 const (
-	// keeperPatience bounds one call, and so a start's wait.
+	// keeperPatience bounds one call with its repeats, and so a start's wait.
 	keeperPatience = 5 * time.Second
+	refetchAfter   = 250 * time.Millisecond
 	// lastStoreWithin bounds a stop's wait.
 	lastStoreWithin = 2 * time.Second
 )
@@ -40,9 +41,22 @@ func (h *Host) fetchRemoteMark(ctx context.Context) *freshness.Remote {
 	ctx, cancel := context.WithTimeout(ctx, keeperPatience)
 	defer cancel()
 	data, err := h.cfg.MarkKeeper.Fetch(ctx)
+	for err != nil && pause(ctx, refetchAfter) { // A vault that is restarting refuses at once.
+		data, err = h.cfg.MarkKeeper.Fetch(ctx)
+	}
 	h.noteKeeper(err)
 	h.remote.Remote = freshness.Remote{Heard: err == nil, Data: data}
 	return &h.remote.Remote
+}
+
+// pause reports false if ctx ends first.
+func pause(ctx context.Context, d time.Duration) bool {
+	select {
+	case <-time.After(d):
+		return ctx.Err() == nil
+	case <-ctx.Done():
+		return false
+	}
 }
 
 func (h *Host) storeRemoteMark(ctx context.Context, patience time.Duration) {
