@@ -128,11 +128,14 @@ func (s *service) PayLightningAddress(ctx context.Context, r *pb.PayLightningAdd
 }
 
 func addressPaymentView(p *node.AddressPayment) *pb.PayLightningAddressResponse {
-	view := &pb.PayLightningAddressResponse{Payment: paymentView(p.Payment)}
-	if a := p.Action; a != nil {
-		view.SuccessAction = &pb.SuccessAction{Message: a.Message, Url: a.URL, Secret: a.Secret(p.Preimage)}
+	return &pb.PayLightningAddressResponse{Payment: paymentView(p.Payment), SuccessAction: actionView(p.Action, p.Preimage)}
+}
+
+func actionView(a *lnurl.Action, preimage ln.Preimage) *pb.SuccessAction {
+	if a == nil {
+		return nil
 	}
-	return view
+	return &pb.SuccessAction{Message: a.Message, Url: a.URL, Secret: a.Secret(preimage)}
 }
 
 func (p *parser) withdrawCode(value string) *url.URL {

@@ -25,7 +25,7 @@ func (s *service) historyView(e *timeline.Entry) *pb.HistoryEntry {
 		view.Counterparty = cmp.Or(text(e.Address), view.Address, view.NodeId)
 	}
 	if e.Preimage != nil {
-		view.Preimage = hex.EncodeToString(e.Preimage[:])
+		view.Preimage, view.SuccessAction = hex.EncodeToString(e.Preimage[:]), actionView(e.Action, *e.Preimage)
 	}
 	return view
 }

@@ -157,13 +157,27 @@ func (s *service) GetPayment(ctx context.Context, r *pb.GetPaymentRequest) (*pb.
 	case r.IdempotencyKey == "":
 		request.Hash = p.hash(r.PaymentHash)
 	case r.PaymentHash == "":
-		payment, err := ask(ctx, p, s.node.GetPaymentByKey, &op.FindKey{Key: r.IdempotencyKey}, paymentView)
-		return &pb.GetPaymentResponse{Payment: payment}, err
+		return ask(ctx, p, withAction(s.node, s.node.GetPaymentByKey), &op.FindKey{Key: r.IdempotencyKey}, foundPaymentView)
 	default:
 		p.fail("idempotency_key", "cannot be given together with payment_hash")
 	}
-	payment, err := ask(ctx, p, s.node.GetPayment, request, paymentView)
-	return &pb.GetPaymentResponse{Payment: payment}, err
+	return ask(ctx, p, withAction(s.node, s.node.GetPayment), request, foundPaymentView)
+}
+
+// withAction has a lookup also give what a payment has bought, if it has succeeded.
+func withAction[R any](n *node.Node, find func(context.Context, R) (*op.Payment, error)) func(context.Context, R) (*node.AddressPayment, error) {
+	return func(ctx context.Context, request R) (*node.AddressPayment, error) {
+		payment, err := find(ctx, request)
+		found := &node.AddressPayment{Payment: payment}
+		if err == nil && payment.Status == op.PaymentSucceeded {
+			found.Action, err = n.ActionOf(ctx, payment.Key)
+		}
+		return found, err
+	}
+}
+
+func foundPaymentView(p *node.AddressPayment) *pb.GetPaymentResponse {
+	return &pb.GetPaymentResponse{Payment: paymentView(p.Payment), SuccessAction: actionView(p.Action, p.Preimage)}
 }
 
 func (s *service) ListInvoices(ctx context.Context, r *pb.ListInvoicesRequest) (*pb.ListInvoicesResponse, error) {

@@ -29,6 +29,11 @@ func (n *Node) History(ctx context.Context, p Page) (*Listing[timeline.Entry], e
 	}
 	incoming := func(w *op.Wallet) []chain.Incoming { return n.Incoming(ctx, w) }
 	entries, next, err := timeline.Read(oneShard{ctx, n}, incoming, p.After, p.Size)
+	for i := 0; i < len(entries) && err == nil; i++ {
+		if e := &entries[i]; e.Preimage != nil && e.Address != "" {
+			e.Action, err = n.ActionOf(ctx, e.Key)
+		}
+	}
 	if err != nil {
 		return nil, err
 	}

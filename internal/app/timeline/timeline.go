@@ -22,6 +22,7 @@ import (
 	"harborlane.example/spliced/internal/contract/op"
 	"harborlane.example/spliced/internal/groupkit/feed"
 	"harborlane.example/spliced/internal/money/ledger"
+	"harborlane.example/spliced/internal/network/lnurl"
 )
 
 // Kind says what an Entry records.
@@ -77,6 +78,8 @@ type Entry struct {
 	Channel  ln.ShortID
 	Key      string
 	Reason   string
+	// Action is for the caller to add.
+	Action *lnurl.Action
 
 	// place orders it among the rows of op.Timeline.
 	place []byte

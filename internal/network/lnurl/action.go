@@ -12,11 +12,12 @@ import (
 	"harborlane.example/spliced/internal/network/destination"
 )
 
-// The limits of LUD-09 and LUD-10, in bytes, and ours on a link.
+// The limits of LUD-09 and LUD-10, in bytes, and ours on a link and a tag.
 const (
 	maxActionText = 4 * 144
 	maxCiphertext = 4096
 	maxLink       = 2048
+	maxTag        = 32
 )
 
 // Action is what a payee wants shown once it has been paid (LUD-09). Its texts are safe to show.
@@ -28,37 +29,45 @@ type Action struct {
 	IV         []byte `json:"iv,omitempty"`
 }
 
-// parseAction returns nil for one that is absent, malformed or of an unknown kind, none of which stops the payment.
-// A link must be HTTPS at the callback's own host, so that a payee cannot have an app open any other.
-func parseAction(body []byte, callback *url.URL) *Action {
-	var answer struct {
-		SuccessAction struct {
-			Tag, Message, Description, URL string
-			Ciphertext, IV                 []byte
-		}
+// parseAction returns nil if there is none. It refuses one that could not be shown, since that may be what the payment buys (LUD-09).
+// A link must be HTTPS at the callback's own host, so that a payee cannot have an app open any other. The others are only text.
+func parseAction(body []byte, callback *url.URL) (*Action, error) {
+	var answer struct{ SuccessAction json.RawMessage }
+	if json.Unmarshal(body, &answer) != nil || !bytes.HasPrefix(answer.SuccessAction, []byte("{")) {
+		return nil, nil
 	}
-	if json.Unmarshal(body, &answer) != nil {
-		return nil
+	var given struct {
+		Tag, Message, Description, URL string
+		Ciphertext, IV                 []byte
 	}
-	given := answer.SuccessAction
+	if json.Unmarshal(answer.SuccessAction, &given) != nil || len(given.URL) > maxLink {
+		return nil, errBadAction
+	}
 	action := &Action{Message: cut(destination.SafeText(given.Description), maxActionText)}
 	switch given.Tag {
 	case "message":
 		action.Message = cut(destination.SafeText(given.Message), maxActionText)
 	case "url":
 		link, err := url.Parse(given.URL)
-		if err == nil && link.Scheme == "https" && link.User == nil && strings.EqualFold(link.Hostname(), callback.Hostname()) && len(given.URL) <= maxLink {
+		if err == nil && link.Scheme == "https" && link.User == nil && strings.EqualFold(link.Hostname(), callback.Hostname()) {
 			action.URL = destination.SafeText(link.String())
+		} else {
+			action.Message = strings.TrimSpace(action.Message + " " + destination.SafeText(given.URL))
 		}
 	case "aes":
-		if n := len(given.Ciphertext); n > 0 && n <= maxCiphertext && n%aes.BlockSize == 0 && len(given.IV) == aes.BlockSize {
-			action.Ciphertext, action.IV = given.Ciphertext, given.IV
+		if n := len(given.Ciphertext); n == 0 || n > maxCiphertext || n%aes.BlockSize != 0 || len(given.IV) != aes.BlockSize {
+			return nil, errBadAction
 		}
+		action.Ciphertext, action.IV = given.Ciphertext, given.IV
+	case "":
+		return nil, nil
 	default:
-		return nil
+		return nil, errServer("answers with a success action of the kind %q, which this node cannot show", cut(destination.SafeText(given.Tag), maxTag))
 	}
-	return action
+	return action, nil
 }
+
+var errBadAction = errServer("answers with a success action that is malformed or too long")
 
 // Secret opens the Ciphertext. It is empty if there is none, or its padding shows that the preimage is not its key.
 func (a *Action) Secret(preimage ln.Preimage) string {

@@ -18,23 +18,43 @@ import (
 
 var shopCallback = &url.URL{Scheme: "https", Host: "shop.example"}
 
-func actionOf(text string) *Action {
+func actionOf(text string) (*Action, error) {
 	return parseAction([]byte(`{"successAction":`+text+`}`), shopCallback)
 }
 
 func TestASuccessActionIsMadeSafe(t *testing.T) {
 	for text, want := range map[string]*Action{
-		`null`:          nil,
-		`"thanks"`:      nil,
-		`{"tag":"new"}`: nil,
+		`null`:     nil,
+		`"thanks"`: nil,
+		`{}`:       nil,
 		`{"tag":"message","message":"thank\nyou\u202e"}`:                         {Message: "thank you"},
 		`{"tag":"url","description":"map","url":"https://Shop.example/map?a=1"}`: {Message: "map", URL: "https://Shop.example/map?a=1"},
-		`{"tag":"url","url":"https://other.example"}`:                            {},
-		`{"tag":"url","url":"https://shop.example@other.example"}`:               {},
-		`{"tag":"url","url":"javascript://shop.example/%0aalert(1)"}`:            {},
-		`{"tag":"aes","description":"code","ciphertext":"AAAA","iv":"AAAA"}`:     {Message: "code"},
+		`{"tag":"url","description":"map","url":"https://other.example"}`:        {Message: "map https://other.example"},
+		`{"tag":"url","url":"https://shop.example@other.example"}`:               {Message: "https://shop.example@other.example"},
+		`{"tag":"url","url":"javascript://shop.example/%0aalert(1)"}`:            {Message: "javascript://shop.example/%0aalert(1)"},
 	} {
-		require.Equal(t, want, actionOf(text), text)
+		got, err := actionOf(text)
+		require.NoError(t, err, text)
+		require.Equal(t, want, got, text)
+	}
+}
+
+func TestASuccessActionThatCannotBeShownIsNotPaidFor(t *testing.T) {
+	for _, action := range []string{
+		`{"tag":"ticket","code":"7F3A"}`,
+		`{"tag":"aes","description":"code","ciphertext":"AAAA","iv":"AAAA"}`,
+		`{"tag":"aes","ciphertext":"!"}`,
+		`{"tag":"url","url":"https://shop.example/` + strings.Repeat("a", maxLink) + `"}`,
+	} {
+		host, client := serve(t, func(w http.ResponseWriter, r *http.Request) {
+			if r.FormValue("amount") == "" {
+				fmt.Fprint(w, termsJSON("http://"+r.Host))
+				return
+			}
+			fmt.Fprint(w, strings.Replace(invoiceJSON(t, 5000, metadata), "{", `{"successAction":`+action+",", 1))
+		})
+		_, err := client.Invoice(t.Context(), &url.URL{Scheme: "https", Host: host}, 5000, "")
+		requireFailure(t, err, op.Rejected, "success action")
 	}
 }
 
@@ -45,8 +65,10 @@ func TestOnlyThePreimageOpensASecret(t *testing.T) {
 	cipher.NewCBCEncrypter(block, iv).CryptBlocks(sealed, sealed)
 	text, err := json.Marshal(map[string]any{"tag": "aes", "ciphertext": sealed, "iv": iv})
 	require.NoError(t, err)
-	require.Equal(t, "door 4711", actionOf(string(text)).Secret(preimage))
-	require.Empty(t, actionOf(string(text)).Secret(ln.Preimage{8}))
+	action, err := actionOf(string(text))
+	require.NoError(t, err)
+	require.Equal(t, "door 4711", action.Secret(preimage))
+	require.Empty(t, action.Secret(ln.Preimage{8}))
 }
 
 func TestACommentIsSentOnlyIfItIsAllowed(t *testing.T) {
@@ -74,7 +96,7 @@ func FuzzActionsAndWithdrawTerms(f *testing.F) {
 	f.Add(`{"successAction":{"tag":"url","url":"https://shop.example/a"}}`)
 	f.Add(voucherJSON("https://shop.example"))
 	f.Fuzz(func(t *testing.T, body string) {
-		if a := parseAction([]byte(body), shopCallback); a != nil {
+		if a, _ := parseAction([]byte(body), shopCallback); a != nil {
 			require.LessOrEqual(t, len(a.Secret(ln.Preimage{})), 3*maxCiphertext)
 			require.True(t, a.URL == "" || strings.HasPrefix(strings.ToLower(a.URL), "https://shop.example"), a.URL)
 		}

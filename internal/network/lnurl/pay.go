@@ -71,7 +71,11 @@ func (c *Client) Invoice(ctx context.Context, address *url.URL, amount ln.Msat, 
 	if err != nil {
 		return nil, err
 	}
-	return &Bill{Invoice: text, Description: terms.Description, Action: parseAction(body, terms.callback)}, nil
+	action, err := parseAction(body, terms.callback)
+	if err != nil {
+		return nil, err
+	}
+	return &Bill{Invoice: text, Description: terms.Description, Action: action}, nil
 }
 
 func errServer(format string, args ...any) error {

@@ -30,7 +30,7 @@ const (
 	HistoryKind_HISTORY_KIND_PAYMENT HistoryKind = 1
 	// A paid invoice, or a keysend. Its fee is what the hub kept for liquidity.
 	HistoryKind_HISTORY_KIND_RECEIPT HistoryKind = 2
-	// What one transaction pays to one address from NewAddress.
+	// What one transaction pays to one address of the wallet.
 	HistoryKind_HISTORY_KIND_DEPOSIT HistoryKind = 3
 	// Sent on chain from the wallet.
 	HistoryKind_HISTORY_KIND_WITHDRAWAL HistoryKind = 4
@@ -43,7 +43,7 @@ const (
 	HistoryKind_HISTORY_KIND_OPEN HistoryKind = 8
 	// With no address, it went to the node's own wallet. Its fee is known once it has succeeded.
 	HistoryKind_HISTORY_KIND_CLOSE HistoryKind = 9
-	// A transaction that only raises another's fee, or rearranges the wallet's coins.
+	// A transaction that only raises another's fee or rearranges the wallet's coins, or our bump of the peer's splice.
 	HistoryKind_HISTORY_KIND_CHAIN_FEE HistoryKind = 10
 )
 
@@ -284,6 +284,7 @@ type HistoryEntry struct {
 	AmountMsat int64 `protobuf:"varint,5,opt,name=amount_msat,json=amountMsat,proto3" json:"amount_msat,omitempty"`
 	FeeMsat    int64 `protobuf:"varint,6,opt,name=fee_msat,json=feeMsat,proto3" json:"fee_msat,omitempty"`
 	// What it adds to the balance's total_msat, fee included, or will if it succeeds. Negative for money that leaves.
+	// It is 0 for a payment whose outcome is unknown: the close of its channel has whatever has not come back.
 	ChangeMsat int64 `protobuf:"varint,7,opt,name=change_msat,json=changeMsat,proto3" json:"change_msat,omitempty"`
 	// For a payment, the payee wrote it. For a receipt by an offer, it is the payer's note if there is one.
 	Description string `protobuf:"bytes,8,opt,name=description,proto3" json:"description,omitempty"`
@@ -302,7 +303,9 @@ type HistoryEntry struct {
 	Channel        string `protobuf:"bytes,16,opt,name=channel,proto3" json:"channel,omitempty"`
 	IdempotencyKey string `protobuf:"bytes,17,opt,name=idempotency_key,json=idempotencyKey,proto3" json:"idempotency_key,omitempty"`
 	// Why it has failed, or is waiting.
-	Reason        string `protobuf:"bytes,18,opt,name=reason,proto3" json:"reason,omitempty"`
+	Reason string `protobuf:"bytes,18,opt,name=reason,proto3" json:"reason,omitempty"`
+	// What PayLightningAddress answered with, if the payment has succeeded.
+	SuccessAction *SuccessAction `protobuf:"bytes,19,opt,name=success_action,json=successAction,proto3" json:"success_action,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -463,19 +466,26 @@ func (x *HistoryEntry) GetReason() string {
 	return ""
 }
 
+func (x *HistoryEntry) GetSuccessAction() *SuccessAction {
+	if x != nil {
+		return x.SuccessAction
+	}
+	return nil
+}
+
 var File_spliced_v1_history_proto protoreflect.FileDescriptor
 
 const file_spliced_v1_history_proto_rawDesc = "" +
 	"\n" +
 	"\x18spliced/v1/history.proto\x12\n" +
-	"spliced.v1\x1a\x1fgoogle/protobuf/timestamp.proto\"P\n" +
+	"spliced.v1\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x1dspliced/v1/destinations.proto\"P\n" +
 	"\x12ListHistoryRequest\x12\x1b\n" +
 	"\tpage_size\x18\x01 \x01(\x05R\bpageSize\x12\x1d\n" +
 	"\n" +
 	"page_token\x18\x02 \x01(\tR\tpageToken\"q\n" +
 	"\x13ListHistoryResponse\x122\n" +
 	"\aentries\x18\x01 \x03(\v2\x18.spliced.v1.HistoryEntryR\aentries\x12&\n" +
-	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\"\xc8\x04\n" +
+	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\"\x8a\x05\n" +
 	"\fHistoryEntry\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12+\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x17.spliced.v1.HistoryKindR\x04kind\x121\n" +
@@ -497,7 +507,8 @@ const file_spliced_v1_history_proto_rawDesc = "" +
 	"\x04txid\x18\x0f \x01(\tR\x04txid\x12\x18\n" +
 	"\achannel\x18\x10 \x01(\tR\achannel\x12'\n" +
 	"\x0fidempotency_key\x18\x11 \x01(\tR\x0eidempotencyKey\x12\x16\n" +
-	"\x06reason\x18\x12 \x01(\tR\x06reason*\xb5\x02\n" +
+	"\x06reason\x18\x12 \x01(\tR\x06reason\x12@\n" +
+	"\x0esuccess_action\x18\x13 \x01(\v2\x19.spliced.v1.SuccessActionR\rsuccessAction*\xb5\x02\n" +
 	"\vHistoryKind\x12\x1c\n" +
 	"\x18HISTORY_KIND_UNSPECIFIED\x10\x00\x12\x18\n" +
 	"\x14HISTORY_KIND_PAYMENT\x10\x01\x12\x18\n" +
@@ -540,17 +551,19 @@ var file_spliced_v1_history_proto_goTypes = []any{
 	(*ListHistoryResponse)(nil),   // 3: spliced.v1.ListHistoryResponse
 	(*HistoryEntry)(nil),          // 4: spliced.v1.HistoryEntry
 	(*timestamppb.Timestamp)(nil), // 5: google.protobuf.Timestamp
+	(*SuccessAction)(nil),         // 6: spliced.v1.SuccessAction
 }
 var file_spliced_v1_history_proto_depIdxs = []int32{
 	4, // 0: spliced.v1.ListHistoryResponse.entries:type_name -> spliced.v1.HistoryEntry
 	0, // 1: spliced.v1.HistoryEntry.kind:type_name -> spliced.v1.HistoryKind
 	1, // 2: spliced.v1.HistoryEntry.status:type_name -> spliced.v1.HistoryStatus
 	5, // 3: spliced.v1.HistoryEntry.at:type_name -> google.protobuf.Timestamp
-	4, // [4:4] is the sub-list for method output_type
-	4, // [4:4] is the sub-list for method input_type
-	4, // [4:4] is the sub-list for extension type_name
-	4, // [4:4] is the sub-list for extension extendee
-	0, // [0:4] is the sub-list for field type_name
+	6, // 4: spliced.v1.HistoryEntry.success_action:type_name -> spliced.v1.SuccessAction
+	5, // [5:5] is the sub-list for method output_type
+	5, // [5:5] is the sub-list for method input_type
+	5, // [5:5] is the sub-list for extension type_name
+	5, // [5:5] is the sub-list for extension extendee
+	0, // [0:5] is the sub-list for field type_name
 }
 
 func init() { file_spliced_v1_history_proto_init() }
@@ -558,6 +571,7 @@ func file_spliced_v1_history_proto_init() {
 	if File_spliced_v1_history_proto != nil {
 		return
 	}
+	file_spliced_v1_destinations_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

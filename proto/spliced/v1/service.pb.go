@@ -3521,8 +3521,10 @@ func (x *GetPaymentRequest) GetHistory() string {
 }
 
 type GetPaymentResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Payment       *Payment               `protobuf:"bytes,1,opt,name=payment,proto3" json:"payment,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Payment *Payment               `protobuf:"bytes,1,opt,name=payment,proto3" json:"payment,omitempty"`
+	// What PayLightningAddress answered with, if the payment has succeeded.
+	SuccessAction *SuccessAction `protobuf:"bytes,2,opt,name=success_action,json=successAction,proto3" json:"success_action,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3560,6 +3562,13 @@ func (*GetPaymentResponse) Descriptor() ([]byte, []int) {
 func (x *GetPaymentResponse) GetPayment() *Payment {
 	if x != nil {
 		return x.Payment
+	}
+	return nil
+}
+
+func (x *GetPaymentResponse) GetSuccessAction() *SuccessAction {
+	if x != nil {
+		return x.SuccessAction
 	}
 	return nil
 }
@@ -5772,9 +5781,10 @@ const file_spliced_v1_service_proto_rawDesc = "" +
 	"\fpayment_hash\x18\x01 \x01(\tR\vpaymentHash\x12'\n" +
 	"\x0fidempotency_key\x18\x02 \x01(\tR\x0eidempotencyKey\x12\x1b\n" +
 	"\tkey_owner\x18\x14 \x01(\tR\bkeyOwner\x12\x18\n" +
-	"\ahistory\x18\x15 \x01(\tR\ahistory\"C\n" +
+	"\ahistory\x18\x15 \x01(\tR\ahistory\"\x85\x01\n" +
 	"\x12GetPaymentResponse\x12-\n" +
-	"\apayment\x18\x01 \x01(\v2\x13.spliced.v1.PaymentR\apayment\"\xe5\x02\n" +
+	"\apayment\x18\x01 \x01(\v2\x13.spliced.v1.PaymentR\apayment\x12@\n" +
+	"\x0esuccess_action\x18\x02 \x01(\v2\x19.spliced.v1.SuccessActionR\rsuccessAction\"\xe5\x02\n" +
 	"\x0fSpliceInRequest\x12'\n" +
 	"\x0fidempotency_key\x18\x01 \x01(\tR\x0eidempotencyKey\x12\x18\n" +
 	"\achannel\x18\x02 \x01(\tR\achannel\x12\x1d\n" +
@@ -6137,105 +6147,106 @@ var file_spliced_v1_service_proto_goTypes = []any{
 	(*Invoice)(nil),                         // 96: spliced.v1.Invoice
 	(*Hint)(nil),                            // 97: spliced.v1.Hint
 	(*Payment)(nil),                         // 98: spliced.v1.Payment
-	(SpliceMode)(0),                         // 99: spliced.v1.SpliceMode
-	(*Splice)(nil),                          // 100: spliced.v1.Splice
-	(*Settlement)(nil),                      // 101: spliced.v1.Settlement
-	(*SpliceRequest)(nil),                   // 102: spliced.v1.SpliceRequest
-	(InvoiceStatus)(0),                      // 103: spliced.v1.InvoiceStatus
-	(PaymentStatus)(0),                      // 104: spliced.v1.PaymentStatus
-	(*Event)(nil),                           // 105: spliced.v1.Event
-	(*GetClusterRequest)(nil),               // 106: spliced.v1.GetClusterRequest
-	(*AddMachineRequest)(nil),               // 107: spliced.v1.AddMachineRequest
-	(*DrainMachineRequest)(nil),             // 108: spliced.v1.DrainMachineRequest
-	(*FinalizeUpgradeRequest)(nil),          // 109: spliced.v1.FinalizeUpgradeRequest
-	(*SetReplicasRequest)(nil),              // 110: spliced.v1.SetReplicasRequest
-	(*SetZonesRequest)(nil),                 // 111: spliced.v1.SetZonesRequest
-	(*SplitShardRequest)(nil),               // 112: spliced.v1.SplitShardRequest
-	(*MergeShardsRequest)(nil),              // 113: spliced.v1.MergeShardsRequest
-	(*ListMovesRequest)(nil),                // 114: spliced.v1.ListMovesRequest
-	(*CancelMoveRequest)(nil),               // 115: spliced.v1.CancelMoveRequest
-	(*OverrideRestartRequest)(nil),          // 116: spliced.v1.OverrideRestartRequest
-	(*BackupRequest)(nil),                   // 117: spliced.v1.BackupRequest
-	(*GetRecoveryRequest)(nil),              // 118: spliced.v1.GetRecoveryRequest
-	(*RecoverRequest)(nil),                  // 119: spliced.v1.RecoverRequest
-	(*CreateTokenRequest)(nil),              // 120: spliced.v1.CreateTokenRequest
-	(*RotateTokenRequest)(nil),              // 121: spliced.v1.RotateTokenRequest
-	(*RevokeTokenRequest)(nil),              // 122: spliced.v1.RevokeTokenRequest
-	(*ListTokensRequest)(nil),               // 123: spliced.v1.ListTokensRequest
-	(*ListAuditLogRequest)(nil),             // 124: spliced.v1.ListAuditLogRequest
-	(*PruneAuditLogRequest)(nil),            // 125: spliced.v1.PruneAuditLogRequest
-	(*CreateWebhookRequest)(nil),            // 126: spliced.v1.CreateWebhookRequest
-	(*DeleteWebhookRequest)(nil),            // 127: spliced.v1.DeleteWebhookRequest
-	(*GetWebhooksRequest)(nil),              // 128: spliced.v1.GetWebhooksRequest
-	(*SignMessageRequest)(nil),              // 129: spliced.v1.SignMessageRequest
-	(*VerifyMessageRequest)(nil),            // 130: spliced.v1.VerifyMessageRequest
-	(*ListHistoryRequest)(nil),              // 131: spliced.v1.ListHistoryRequest
-	(*ExportBooksRequest)(nil),              // 132: spliced.v1.ExportBooksRequest
-	(*GetReportRequest)(nil),                // 133: spliced.v1.GetReportRequest
-	(*ReloadPricesRequest)(nil),             // 134: spliced.v1.ReloadPricesRequest
-	(*CreateOfferRequest)(nil),              // 135: spliced.v1.CreateOfferRequest
-	(*ListOffersRequest)(nil),               // 136: spliced.v1.ListOffersRequest
-	(*WithdrawOfferRequest)(nil),            // 137: spliced.v1.WithdrawOfferRequest
-	(*SetReceivingRequest)(nil),             // 138: spliced.v1.SetReceivingRequest
-	(*GetReceivingRequest)(nil),             // 139: spliced.v1.GetReceivingRequest
-	(*RequestInvoiceRequest)(nil),           // 140: spliced.v1.RequestInvoiceRequest
-	(*DecodeDestinationRequest)(nil),        // 141: spliced.v1.DecodeDestinationRequest
-	(*ResolveLightningAddressRequest)(nil),  // 142: spliced.v1.ResolveLightningAddressRequest
-	(*PayLightningAddressRequest)(nil),      // 143: spliced.v1.PayLightningAddressRequest
-	(*PayOfferRequest)(nil),                 // 144: spliced.v1.PayOfferRequest
-	(*ResolveWithdrawCodeRequest)(nil),      // 145: spliced.v1.ResolveWithdrawCodeRequest
-	(*RedeemWithdrawCodeRequest)(nil),       // 146: spliced.v1.RedeemWithdrawCodeRequest
-	(*ListForwardsRequest)(nil),             // 147: spliced.v1.ListForwardsRequest
-	(*GetGraphRequest)(nil),                 // 148: spliced.v1.GetGraphRequest
-	(*ListGraphChannelsRequest)(nil),        // 149: spliced.v1.ListGraphChannelsRequest
-	(*GetGraphNodeRequest)(nil),             // 150: spliced.v1.GetGraphNodeRequest
-	(*GetRouteRequest)(nil),                 // 151: spliced.v1.GetRouteRequest
-	(*GetClusterResponse)(nil),              // 152: spliced.v1.GetClusterResponse
-	(*AddMachineResponse)(nil),              // 153: spliced.v1.AddMachineResponse
-	(*DrainMachineResponse)(nil),            // 154: spliced.v1.DrainMachineResponse
-	(*FinalizeUpgradeResponse)(nil),         // 155: spliced.v1.FinalizeUpgradeResponse
-	(*SetReplicasResponse)(nil),             // 156: spliced.v1.SetReplicasResponse
-	(*SetZonesResponse)(nil),                // 157: spliced.v1.SetZonesResponse
-	(*SplitShardResponse)(nil),              // 158: spliced.v1.SplitShardResponse
-	(*MergeShardsResponse)(nil),             // 159: spliced.v1.MergeShardsResponse
-	(*ListMovesResponse)(nil),               // 160: spliced.v1.ListMovesResponse
-	(*CancelMoveResponse)(nil),              // 161: spliced.v1.CancelMoveResponse
-	(*OverrideRestartResponse)(nil),         // 162: spliced.v1.OverrideRestartResponse
-	(*BackupResponse)(nil),                  // 163: spliced.v1.BackupResponse
-	(*GetRecoveryResponse)(nil),             // 164: spliced.v1.GetRecoveryResponse
-	(*RecoverResponse)(nil),                 // 165: spliced.v1.RecoverResponse
-	(*CreateTokenResponse)(nil),             // 166: spliced.v1.CreateTokenResponse
-	(*RotateTokenResponse)(nil),             // 167: spliced.v1.RotateTokenResponse
-	(*RevokeTokenResponse)(nil),             // 168: spliced.v1.RevokeTokenResponse
-	(*ListTokensResponse)(nil),              // 169: spliced.v1.ListTokensResponse
-	(*ListAuditLogResponse)(nil),            // 170: spliced.v1.ListAuditLogResponse
-	(*PruneAuditLogResponse)(nil),           // 171: spliced.v1.PruneAuditLogResponse
-	(*CreateWebhookResponse)(nil),           // 172: spliced.v1.CreateWebhookResponse
-	(*DeleteWebhookResponse)(nil),           // 173: spliced.v1.DeleteWebhookResponse
-	(*GetWebhooksResponse)(nil),             // 174: spliced.v1.GetWebhooksResponse
-	(*SignMessageResponse)(nil),             // 175: spliced.v1.SignMessageResponse
-	(*VerifyMessageResponse)(nil),           // 176: spliced.v1.VerifyMessageResponse
-	(*ListHistoryResponse)(nil),             // 177: spliced.v1.ListHistoryResponse
-	(*ExportBooksResponse)(nil),             // 178: spliced.v1.ExportBooksResponse
-	(*GetReportResponse)(nil),               // 179: spliced.v1.GetReportResponse
-	(*ReloadPricesResponse)(nil),            // 180: spliced.v1.ReloadPricesResponse
-	(*CreateOfferResponse)(nil),             // 181: spliced.v1.CreateOfferResponse
-	(*ListOffersResponse)(nil),              // 182: spliced.v1.ListOffersResponse
-	(*WithdrawOfferResponse)(nil),           // 183: spliced.v1.WithdrawOfferResponse
-	(*SetReceivingResponse)(nil),            // 184: spliced.v1.SetReceivingResponse
-	(*GetReceivingResponse)(nil),            // 185: spliced.v1.GetReceivingResponse
-	(*RequestInvoiceResponse)(nil),          // 186: spliced.v1.RequestInvoiceResponse
-	(*DecodeDestinationResponse)(nil),       // 187: spliced.v1.DecodeDestinationResponse
-	(*ResolveLightningAddressResponse)(nil), // 188: spliced.v1.ResolveLightningAddressResponse
-	(*PayLightningAddressResponse)(nil),     // 189: spliced.v1.PayLightningAddressResponse
-	(*PayOfferResponse)(nil),                // 190: spliced.v1.PayOfferResponse
-	(*ResolveWithdrawCodeResponse)(nil),     // 191: spliced.v1.ResolveWithdrawCodeResponse
-	(*RedeemWithdrawCodeResponse)(nil),      // 192: spliced.v1.RedeemWithdrawCodeResponse
-	(*ListForwardsResponse)(nil),            // 193: spliced.v1.ListForwardsResponse
-	(*GetGraphResponse)(nil),                // 194: spliced.v1.GetGraphResponse
-	(*ListGraphChannelsResponse)(nil),       // 195: spliced.v1.ListGraphChannelsResponse
-	(*GetGraphNodeResponse)(nil),            // 196: spliced.v1.GetGraphNodeResponse
-	(*GetRouteResponse)(nil),                // 197: spliced.v1.GetRouteResponse
+	(*SuccessAction)(nil),                   // 99: spliced.v1.SuccessAction
+	(SpliceMode)(0),                         // 100: spliced.v1.SpliceMode
+	(*Splice)(nil),                          // 101: spliced.v1.Splice
+	(*Settlement)(nil),                      // 102: spliced.v1.Settlement
+	(*SpliceRequest)(nil),                   // 103: spliced.v1.SpliceRequest
+	(InvoiceStatus)(0),                      // 104: spliced.v1.InvoiceStatus
+	(PaymentStatus)(0),                      // 105: spliced.v1.PaymentStatus
+	(*Event)(nil),                           // 106: spliced.v1.Event
+	(*GetClusterRequest)(nil),               // 107: spliced.v1.GetClusterRequest
+	(*AddMachineRequest)(nil),               // 108: spliced.v1.AddMachineRequest
+	(*DrainMachineRequest)(nil),             // 109: spliced.v1.DrainMachineRequest
+	(*FinalizeUpgradeRequest)(nil),          // 110: spliced.v1.FinalizeUpgradeRequest
+	(*SetReplicasRequest)(nil),              // 111: spliced.v1.SetReplicasRequest
+	(*SetZonesRequest)(nil),                 // 112: spliced.v1.SetZonesRequest
+	(*SplitShardRequest)(nil),               // 113: spliced.v1.SplitShardRequest
+	(*MergeShardsRequest)(nil),              // 114: spliced.v1.MergeShardsRequest
+	(*ListMovesRequest)(nil),                // 115: spliced.v1.ListMovesRequest
+	(*CancelMoveRequest)(nil),               // 116: spliced.v1.CancelMoveRequest
+	(*OverrideRestartRequest)(nil),          // 117: spliced.v1.OverrideRestartRequest
+	(*BackupRequest)(nil),                   // 118: spliced.v1.BackupRequest
+	(*GetRecoveryRequest)(nil),              // 119: spliced.v1.GetRecoveryRequest
+	(*RecoverRequest)(nil),                  // 120: spliced.v1.RecoverRequest
+	(*CreateTokenRequest)(nil),              // 121: spliced.v1.CreateTokenRequest
+	(*RotateTokenRequest)(nil),              // 122: spliced.v1.RotateTokenRequest
+	(*RevokeTokenRequest)(nil),              // 123: spliced.v1.RevokeTokenRequest
+	(*ListTokensRequest)(nil),               // 124: spliced.v1.ListTokensRequest
+	(*ListAuditLogRequest)(nil),             // 125: spliced.v1.ListAuditLogRequest
+	(*PruneAuditLogRequest)(nil),            // 126: spliced.v1.PruneAuditLogRequest
+	(*CreateWebhookRequest)(nil),            // 127: spliced.v1.CreateWebhookRequest
+	(*DeleteWebhookRequest)(nil),            // 128: spliced.v1.DeleteWebhookRequest
+	(*GetWebhooksRequest)(nil),              // 129: spliced.v1.GetWebhooksRequest
+	(*SignMessageRequest)(nil),              // 130: spliced.v1.SignMessageRequest
+	(*VerifyMessageRequest)(nil),            // 131: spliced.v1.VerifyMessageRequest
+	(*ListHistoryRequest)(nil),              // 132: spliced.v1.ListHistoryRequest
+	(*ExportBooksRequest)(nil),              // 133: spliced.v1.ExportBooksRequest
+	(*GetReportRequest)(nil),                // 134: spliced.v1.GetReportRequest
+	(*ReloadPricesRequest)(nil),             // 135: spliced.v1.ReloadPricesRequest
+	(*CreateOfferRequest)(nil),              // 136: spliced.v1.CreateOfferRequest
+	(*ListOffersRequest)(nil),               // 137: spliced.v1.ListOffersRequest
+	(*WithdrawOfferRequest)(nil),            // 138: spliced.v1.WithdrawOfferRequest
+	(*SetReceivingRequest)(nil),             // 139: spliced.v1.SetReceivingRequest
+	(*GetReceivingRequest)(nil),             // 140: spliced.v1.GetReceivingRequest
+	(*RequestInvoiceRequest)(nil),           // 141: spliced.v1.RequestInvoiceRequest
+	(*DecodeDestinationRequest)(nil),        // 142: spliced.v1.DecodeDestinationRequest
+	(*ResolveLightningAddressRequest)(nil),  // 143: spliced.v1.ResolveLightningAddressRequest
+	(*PayLightningAddressRequest)(nil),      // 144: spliced.v1.PayLightningAddressRequest
+	(*PayOfferRequest)(nil),                 // 145: spliced.v1.PayOfferRequest
+	(*ResolveWithdrawCodeRequest)(nil),      // 146: spliced.v1.ResolveWithdrawCodeRequest
+	(*RedeemWithdrawCodeRequest)(nil),       // 147: spliced.v1.RedeemWithdrawCodeRequest
+	(*ListForwardsRequest)(nil),             // 148: spliced.v1.ListForwardsRequest
+	(*GetGraphRequest)(nil),                 // 149: spliced.v1.GetGraphRequest
+	(*ListGraphChannelsRequest)(nil),        // 150: spliced.v1.ListGraphChannelsRequest
+	(*GetGraphNodeRequest)(nil),             // 151: spliced.v1.GetGraphNodeRequest
+	(*GetRouteRequest)(nil),                 // 152: spliced.v1.GetRouteRequest
+	(*GetClusterResponse)(nil),              // 153: spliced.v1.GetClusterResponse
+	(*AddMachineResponse)(nil),              // 154: spliced.v1.AddMachineResponse
+	(*DrainMachineResponse)(nil),            // 155: spliced.v1.DrainMachineResponse
+	(*FinalizeUpgradeResponse)(nil),         // 156: spliced.v1.FinalizeUpgradeResponse
+	(*SetReplicasResponse)(nil),             // 157: spliced.v1.SetReplicasResponse
+	(*SetZonesResponse)(nil),                // 158: spliced.v1.SetZonesResponse
+	(*SplitShardResponse)(nil),              // 159: spliced.v1.SplitShardResponse
+	(*MergeShardsResponse)(nil),             // 160: spliced.v1.MergeShardsResponse
+	(*ListMovesResponse)(nil),               // 161: spliced.v1.ListMovesResponse
+	(*CancelMoveResponse)(nil),              // 162: spliced.v1.CancelMoveResponse
+	(*OverrideRestartResponse)(nil),         // 163: spliced.v1.OverrideRestartResponse
+	(*BackupResponse)(nil),                  // 164: spliced.v1.BackupResponse
+	(*GetRecoveryResponse)(nil),             // 165: spliced.v1.GetRecoveryResponse
+	(*RecoverResponse)(nil),                 // 166: spliced.v1.RecoverResponse
+	(*CreateTokenResponse)(nil),             // 167: spliced.v1.CreateTokenResponse
+	(*RotateTokenResponse)(nil),             // 168: spliced.v1.RotateTokenResponse
+	(*RevokeTokenResponse)(nil),             // 169: spliced.v1.RevokeTokenResponse
+	(*ListTokensResponse)(nil),              // 170: spliced.v1.ListTokensResponse
+	(*ListAuditLogResponse)(nil),            // 171: spliced.v1.ListAuditLogResponse
+	(*PruneAuditLogResponse)(nil),           // 172: spliced.v1.PruneAuditLogResponse
+	(*CreateWebhookResponse)(nil),           // 173: spliced.v1.CreateWebhookResponse
+	(*DeleteWebhookResponse)(nil),           // 174: spliced.v1.DeleteWebhookResponse
+	(*GetWebhooksResponse)(nil),             // 175: spliced.v1.GetWebhooksResponse
+	(*SignMessageResponse)(nil),             // 176: spliced.v1.SignMessageResponse
+	(*VerifyMessageResponse)(nil),           // 177: spliced.v1.VerifyMessageResponse
+	(*ListHistoryResponse)(nil),             // 178: spliced.v1.ListHistoryResponse
+	(*ExportBooksResponse)(nil),             // 179: spliced.v1.ExportBooksResponse
+	(*GetReportResponse)(nil),               // 180: spliced.v1.GetReportResponse
+	(*ReloadPricesResponse)(nil),            // 181: spliced.v1.ReloadPricesResponse
+	(*CreateOfferResponse)(nil),             // 182: spliced.v1.CreateOfferResponse
+	(*ListOffersResponse)(nil),              // 183: spliced.v1.ListOffersResponse
+	(*WithdrawOfferResponse)(nil),           // 184: spliced.v1.WithdrawOfferResponse
+	(*SetReceivingResponse)(nil),            // 185: spliced.v1.SetReceivingResponse
+	(*GetReceivingResponse)(nil),            // 186: spliced.v1.GetReceivingResponse
+	(*RequestInvoiceResponse)(nil),          // 187: spliced.v1.RequestInvoiceResponse
+	(*DecodeDestinationResponse)(nil),       // 188: spliced.v1.DecodeDestinationResponse
+	(*ResolveLightningAddressResponse)(nil), // 189: spliced.v1.ResolveLightningAddressResponse
+	(*PayLightningAddressResponse)(nil),     // 190: spliced.v1.PayLightningAddressResponse
+	(*PayOfferResponse)(nil),                // 191: spliced.v1.PayOfferResponse
+	(*ResolveWithdrawCodeResponse)(nil),     // 192: spliced.v1.ResolveWithdrawCodeResponse
+	(*RedeemWithdrawCodeResponse)(nil),      // 193: spliced.v1.RedeemWithdrawCodeResponse
+	(*ListForwardsResponse)(nil),            // 194: spliced.v1.ListForwardsResponse
+	(*GetGraphResponse)(nil),                // 195: spliced.v1.GetGraphResponse
+	(*ListGraphChannelsResponse)(nil),       // 196: spliced.v1.ListGraphChannelsResponse
+	(*GetGraphNodeResponse)(nil),            // 197: spliced.v1.GetGraphNodeResponse
+	(*GetRouteResponse)(nil),                // 198: spliced.v1.GetRouteResponse
 }
 var file_spliced_v1_service_proto_depIdxs = []int32{
 	87,  // 0: spliced.v1.GetInfoResponse.policy:type_name -> spliced.v1.Policy
@@ -6266,212 +6277,213 @@ var file_spliced_v1_service_proto_depIdxs = []int32{
 	97,  // 25: spliced.v1.KeysendRequest.hints:type_name -> spliced.v1.Hint
 	98,  // 26: spliced.v1.KeysendResponse.payment:type_name -> spliced.v1.Payment
 	98,  // 27: spliced.v1.GetPaymentResponse.payment:type_name -> spliced.v1.Payment
-	99,  // 28: spliced.v1.SpliceInRequest.mode:type_name -> spliced.v1.SpliceMode
-	100, // 29: spliced.v1.SpliceInResponse.splice:type_name -> spliced.v1.Splice
-	99,  // 30: spliced.v1.SpliceOutRequest.mode:type_name -> spliced.v1.SpliceMode
-	100, // 31: spliced.v1.SpliceOutResponse.splice:type_name -> spliced.v1.Splice
-	100, // 32: spliced.v1.CancelSpliceResponse.splice:type_name -> spliced.v1.Splice
-	95,  // 33: spliced.v1.BumpSpliceResponse.channel:type_name -> spliced.v1.Channel
-	100, // 34: spliced.v1.ListSplicesResponse.splices:type_name -> spliced.v1.Splice
-	101, // 35: spliced.v1.RunSettlementResponse.settlements:type_name -> spliced.v1.Settlement
-	101, // 36: spliced.v1.BumpSettlementResponse.settlement:type_name -> spliced.v1.Settlement
-	101, // 37: spliced.v1.ListSettlementsResponse.settlements:type_name -> spliced.v1.Settlement
-	94,  // 38: spliced.v1.ListSettlementsResponse.next_settlement_at:type_name -> google.protobuf.Timestamp
-	102, // 39: spliced.v1.ListSpliceRequestsResponse.requests:type_name -> spliced.v1.SpliceRequest
-	101, // 40: spliced.v1.GetSettlementResponse.settlement:type_name -> spliced.v1.Settlement
-	94,  // 41: spliced.v1.ListInvoicesRequest.created_from:type_name -> google.protobuf.Timestamp
-	94,  // 42: spliced.v1.ListInvoicesRequest.created_until:type_name -> google.protobuf.Timestamp
-	103, // 43: spliced.v1.ListInvoicesRequest.status:type_name -> spliced.v1.InvoiceStatus
-	96,  // 44: spliced.v1.ListInvoicesResponse.invoices:type_name -> spliced.v1.Invoice
-	94,  // 45: spliced.v1.ListPaymentsRequest.created_from:type_name -> google.protobuf.Timestamp
-	94,  // 46: spliced.v1.ListPaymentsRequest.created_until:type_name -> google.protobuf.Timestamp
-	104, // 47: spliced.v1.ListPaymentsRequest.status:type_name -> spliced.v1.PaymentStatus
-	98,  // 48: spliced.v1.ListPaymentsResponse.payments:type_name -> spliced.v1.Payment
-	100, // 49: spliced.v1.BuyInboundResponse.splice:type_name -> spliced.v1.Splice
-	57,  // 50: spliced.v1.QuoteSpliceRequest.splice_in:type_name -> spliced.v1.SpliceInRequest
-	59,  // 51: spliced.v1.QuoteSpliceRequest.splice_out:type_name -> spliced.v1.SpliceOutRequest
-	105, // 52: spliced.v1.SubscribeEventsResponse.events:type_name -> spliced.v1.Event
-	0,   // 53: spliced.v1.NodeService.GetInfo:input_type -> spliced.v1.GetInfoRequest
-	106, // 54: spliced.v1.NodeService.GetCluster:input_type -> spliced.v1.GetClusterRequest
-	107, // 55: spliced.v1.NodeService.AddMachine:input_type -> spliced.v1.AddMachineRequest
-	108, // 56: spliced.v1.NodeService.DrainMachine:input_type -> spliced.v1.DrainMachineRequest
-	109, // 57: spliced.v1.NodeService.FinalizeUpgrade:input_type -> spliced.v1.FinalizeUpgradeRequest
-	110, // 58: spliced.v1.NodeService.SetReplicas:input_type -> spliced.v1.SetReplicasRequest
-	111, // 59: spliced.v1.NodeService.SetZones:input_type -> spliced.v1.SetZonesRequest
-	112, // 60: spliced.v1.NodeService.SplitShard:input_type -> spliced.v1.SplitShardRequest
-	113, // 61: spliced.v1.NodeService.MergeShards:input_type -> spliced.v1.MergeShardsRequest
-	114, // 62: spliced.v1.NodeService.ListMoves:input_type -> spliced.v1.ListMovesRequest
-	115, // 63: spliced.v1.NodeService.CancelMove:input_type -> spliced.v1.CancelMoveRequest
-	116, // 64: spliced.v1.NodeService.OverrideRestart:input_type -> spliced.v1.OverrideRestartRequest
-	117, // 65: spliced.v1.NodeService.Backup:input_type -> spliced.v1.BackupRequest
-	118, // 66: spliced.v1.NodeService.GetRecovery:input_type -> spliced.v1.GetRecoveryRequest
-	119, // 67: spliced.v1.NodeService.Recover:input_type -> spliced.v1.RecoverRequest
-	120, // 68: spliced.v1.NodeService.CreateToken:input_type -> spliced.v1.CreateTokenRequest
-	121, // 69: spliced.v1.NodeService.RotateToken:input_type -> spliced.v1.RotateTokenRequest
-	122, // 70: spliced.v1.NodeService.RevokeToken:input_type -> spliced.v1.RevokeTokenRequest
-	123, // 71: spliced.v1.NodeService.ListTokens:input_type -> spliced.v1.ListTokensRequest
-	124, // 72: spliced.v1.NodeService.ListAuditLog:input_type -> spliced.v1.ListAuditLogRequest
-	125, // 73: spliced.v1.NodeService.PruneAuditLog:input_type -> spliced.v1.PruneAuditLogRequest
-	126, // 74: spliced.v1.NodeService.CreateWebhook:input_type -> spliced.v1.CreateWebhookRequest
-	127, // 75: spliced.v1.NodeService.DeleteWebhook:input_type -> spliced.v1.DeleteWebhookRequest
-	128, // 76: spliced.v1.NodeService.GetWebhooks:input_type -> spliced.v1.GetWebhooksRequest
-	129, // 77: spliced.v1.NodeService.SignMessage:input_type -> spliced.v1.SignMessageRequest
-	130, // 78: spliced.v1.NodeService.VerifyMessage:input_type -> spliced.v1.VerifyMessageRequest
-	2,   // 79: spliced.v1.NodeService.GetBalance:input_type -> spliced.v1.GetBalanceRequest
-	131, // 80: spliced.v1.NodeService.ListHistory:input_type -> spliced.v1.ListHistoryRequest
-	85,  // 81: spliced.v1.NodeService.SubscribeEvents:input_type -> spliced.v1.SubscribeEventsRequest
-	132, // 82: spliced.v1.NodeService.ExportBooks:input_type -> spliced.v1.ExportBooksRequest
-	133, // 83: spliced.v1.NodeService.GetReport:input_type -> spliced.v1.GetReportRequest
-	134, // 84: spliced.v1.NodeService.ReloadPrices:input_type -> spliced.v1.ReloadPricesRequest
-	4,   // 85: spliced.v1.NodeService.ConnectPeer:input_type -> spliced.v1.ConnectPeerRequest
-	6,   // 86: spliced.v1.NodeService.DisconnectPeer:input_type -> spliced.v1.DisconnectPeerRequest
-	8,   // 87: spliced.v1.NodeService.SetForeground:input_type -> spliced.v1.SetForegroundRequest
-	10,  // 88: spliced.v1.NodeService.ListPeers:input_type -> spliced.v1.ListPeersRequest
-	12,  // 89: spliced.v1.NodeService.NewAddress:input_type -> spliced.v1.NewAddressRequest
-	14,  // 90: spliced.v1.NodeService.GetWallet:input_type -> spliced.v1.GetWalletRequest
-	16,  // 91: spliced.v1.NodeService.Withdraw:input_type -> spliced.v1.WithdrawRequest
-	18,  // 92: spliced.v1.NodeService.ListTransactions:input_type -> spliced.v1.ListTransactionsRequest
-	20,  // 93: spliced.v1.NodeService.BumpTransaction:input_type -> spliced.v1.BumpTransactionRequest
-	22,  // 94: spliced.v1.NodeService.OpenChannels:input_type -> spliced.v1.OpenChannelsRequest
-	25,  // 95: spliced.v1.NodeService.ListChannels:input_type -> spliced.v1.ListChannelsRequest
-	27,  // 96: spliced.v1.NodeService.GetChannel:input_type -> spliced.v1.GetChannelRequest
-	31,  // 97: spliced.v1.NodeService.CloseChannel:input_type -> spliced.v1.CloseChannelRequest
-	29,  // 98: spliced.v1.NodeService.SetChannelPolicy:input_type -> spliced.v1.SetChannelPolicyRequest
-	33,  // 99: spliced.v1.NodeService.QuoteChannel:input_type -> spliced.v1.QuoteChannelRequest
-	135, // 100: spliced.v1.NodeService.CreateOffer:input_type -> spliced.v1.CreateOfferRequest
-	136, // 101: spliced.v1.NodeService.ListOffers:input_type -> spliced.v1.ListOffersRequest
-	137, // 102: spliced.v1.NodeService.WithdrawOffer:input_type -> spliced.v1.WithdrawOfferRequest
-	138, // 103: spliced.v1.NodeService.SetReceiving:input_type -> spliced.v1.SetReceivingRequest
-	139, // 104: spliced.v1.NodeService.GetReceiving:input_type -> spliced.v1.GetReceivingRequest
-	140, // 105: spliced.v1.NodeService.RequestInvoice:input_type -> spliced.v1.RequestInvoiceRequest
-	36,  // 106: spliced.v1.NodeService.CreateInvoice:input_type -> spliced.v1.CreateInvoiceRequest
-	38,  // 107: spliced.v1.NodeService.SettleInvoice:input_type -> spliced.v1.SettleInvoiceRequest
-	40,  // 108: spliced.v1.NodeService.CancelInvoice:input_type -> spliced.v1.CancelInvoiceRequest
-	42,  // 109: spliced.v1.NodeService.GetInvoice:input_type -> spliced.v1.GetInvoiceRequest
-	77,  // 110: spliced.v1.NodeService.ListInvoices:input_type -> spliced.v1.ListInvoicesRequest
-	43,  // 111: spliced.v1.NodeService.DecodeInvoice:input_type -> spliced.v1.DecodeInvoiceRequest
-	46,  // 112: spliced.v1.NodeService.QuotePayment:input_type -> spliced.v1.QuotePaymentRequest
-	51,  // 113: spliced.v1.NodeService.PayInvoice:input_type -> spliced.v1.PayInvoiceRequest
-	141, // 114: spliced.v1.NodeService.DecodeDestination:input_type -> spliced.v1.DecodeDestinationRequest
-	142, // 115: spliced.v1.NodeService.ResolveLightningAddress:input_type -> spliced.v1.ResolveLightningAddressRequest
-	143, // 116: spliced.v1.NodeService.PayLightningAddress:input_type -> spliced.v1.PayLightningAddressRequest
-	144, // 117: spliced.v1.NodeService.PayOffer:input_type -> spliced.v1.PayOfferRequest
-	145, // 118: spliced.v1.NodeService.ResolveWithdrawCode:input_type -> spliced.v1.ResolveWithdrawCodeRequest
-	146, // 119: spliced.v1.NodeService.RedeemWithdrawCode:input_type -> spliced.v1.RedeemWithdrawCodeRequest
-	53,  // 120: spliced.v1.NodeService.Keysend:input_type -> spliced.v1.KeysendRequest
-	55,  // 121: spliced.v1.NodeService.GetPayment:input_type -> spliced.v1.GetPaymentRequest
-	79,  // 122: spliced.v1.NodeService.ListPayments:input_type -> spliced.v1.ListPaymentsRequest
-	147, // 123: spliced.v1.NodeService.ListForwards:input_type -> spliced.v1.ListForwardsRequest
-	148, // 124: spliced.v1.NodeService.GetGraph:input_type -> spliced.v1.GetGraphRequest
-	149, // 125: spliced.v1.NodeService.ListGraphChannels:input_type -> spliced.v1.ListGraphChannelsRequest
-	150, // 126: spliced.v1.NodeService.GetGraphNode:input_type -> spliced.v1.GetGraphNodeRequest
-	151, // 127: spliced.v1.NodeService.GetRoute:input_type -> spliced.v1.GetRouteRequest
-	48,  // 128: spliced.v1.NodeService.PruneHistory:input_type -> spliced.v1.PruneHistoryRequest
-	83,  // 129: spliced.v1.NodeService.QuoteSplice:input_type -> spliced.v1.QuoteSpliceRequest
-	57,  // 130: spliced.v1.NodeService.SpliceIn:input_type -> spliced.v1.SpliceInRequest
-	59,  // 131: spliced.v1.NodeService.SpliceOut:input_type -> spliced.v1.SpliceOutRequest
-	81,  // 132: spliced.v1.NodeService.BuyInbound:input_type -> spliced.v1.BuyInboundRequest
-	61,  // 133: spliced.v1.NodeService.CancelSplice:input_type -> spliced.v1.CancelSpliceRequest
-	63,  // 134: spliced.v1.NodeService.BumpSplice:input_type -> spliced.v1.BumpSpliceRequest
-	65,  // 135: spliced.v1.NodeService.ListSplices:input_type -> spliced.v1.ListSplicesRequest
-	67,  // 136: spliced.v1.NodeService.RunSettlement:input_type -> spliced.v1.RunSettlementRequest
-	69,  // 137: spliced.v1.NodeService.BumpSettlement:input_type -> spliced.v1.BumpSettlementRequest
-	71,  // 138: spliced.v1.NodeService.ListSettlements:input_type -> spliced.v1.ListSettlementsRequest
-	75,  // 139: spliced.v1.NodeService.GetSettlement:input_type -> spliced.v1.GetSettlementRequest
-	73,  // 140: spliced.v1.NodeService.ListSpliceRequests:input_type -> spliced.v1.ListSpliceRequestsRequest
-	1,   // 141: spliced.v1.NodeService.GetInfo:output_type -> spliced.v1.GetInfoResponse
-	152, // 142: spliced.v1.NodeService.GetCluster:output_type -> spliced.v1.GetClusterResponse
-	153, // 143: spliced.v1.NodeService.AddMachine:output_type -> spliced.v1.AddMachineResponse
-	154, // 144: spliced.v1.NodeService.DrainMachine:output_type -> spliced.v1.DrainMachineResponse
-	155, // 145: spliced.v1.NodeService.FinalizeUpgrade:output_type -> spliced.v1.FinalizeUpgradeResponse
-	156, // 146: spliced.v1.NodeService.SetReplicas:output_type -> spliced.v1.SetReplicasResponse
-	157, // 147: spliced.v1.NodeService.SetZones:output_type -> spliced.v1.SetZonesResponse
-	158, // 148: spliced.v1.NodeService.SplitShard:output_type -> spliced.v1.SplitShardResponse
-	159, // 149: spliced.v1.NodeService.MergeShards:output_type -> spliced.v1.MergeShardsResponse
-	160, // 150: spliced.v1.NodeService.ListMoves:output_type -> spliced.v1.ListMovesResponse
-	161, // 151: spliced.v1.NodeService.CancelMove:output_type -> spliced.v1.CancelMoveResponse
-	162, // 152: spliced.v1.NodeService.OverrideRestart:output_type -> spliced.v1.OverrideRestartResponse
-	163, // 153: spliced.v1.NodeService.Backup:output_type -> spliced.v1.BackupResponse
-	164, // 154: spliced.v1.NodeService.GetRecovery:output_type -> spliced.v1.GetRecoveryResponse
-	165, // 155: spliced.v1.NodeService.Recover:output_type -> spliced.v1.RecoverResponse
-	166, // 156: spliced.v1.NodeService.CreateToken:output_type -> spliced.v1.CreateTokenResponse
-	167, // 157: spliced.v1.NodeService.RotateToken:output_type -> spliced.v1.RotateTokenResponse
-	168, // 158: spliced.v1.NodeService.RevokeToken:output_type -> spliced.v1.RevokeTokenResponse
-	169, // 159: spliced.v1.NodeService.ListTokens:output_type -> spliced.v1.ListTokensResponse
-	170, // 160: spliced.v1.NodeService.ListAuditLog:output_type -> spliced.v1.ListAuditLogResponse
-	171, // 161: spliced.v1.NodeService.PruneAuditLog:output_type -> spliced.v1.PruneAuditLogResponse
-	172, // 162: spliced.v1.NodeService.CreateWebhook:output_type -> spliced.v1.CreateWebhookResponse
-	173, // 163: spliced.v1.NodeService.DeleteWebhook:output_type -> spliced.v1.DeleteWebhookResponse
-	174, // 164: spliced.v1.NodeService.GetWebhooks:output_type -> spliced.v1.GetWebhooksResponse
-	175, // 165: spliced.v1.NodeService.SignMessage:output_type -> spliced.v1.SignMessageResponse
-	176, // 166: spliced.v1.NodeService.VerifyMessage:output_type -> spliced.v1.VerifyMessageResponse
-	3,   // 167: spliced.v1.NodeService.GetBalance:output_type -> spliced.v1.GetBalanceResponse
-	177, // 168: spliced.v1.NodeService.ListHistory:output_type -> spliced.v1.ListHistoryResponse
-	86,  // 169: spliced.v1.NodeService.SubscribeEvents:output_type -> spliced.v1.SubscribeEventsResponse
-	178, // 170: spliced.v1.NodeService.ExportBooks:output_type -> spliced.v1.ExportBooksResponse
-	179, // 171: spliced.v1.NodeService.GetReport:output_type -> spliced.v1.GetReportResponse
-	180, // 172: spliced.v1.NodeService.ReloadPrices:output_type -> spliced.v1.ReloadPricesResponse
-	5,   // 173: spliced.v1.NodeService.ConnectPeer:output_type -> spliced.v1.ConnectPeerResponse
-	7,   // 174: spliced.v1.NodeService.DisconnectPeer:output_type -> spliced.v1.DisconnectPeerResponse
-	9,   // 175: spliced.v1.NodeService.SetForeground:output_type -> spliced.v1.SetForegroundResponse
-	11,  // 176: spliced.v1.NodeService.ListPeers:output_type -> spliced.v1.ListPeersResponse
-	13,  // 177: spliced.v1.NodeService.NewAddress:output_type -> spliced.v1.NewAddressResponse
-	15,  // 178: spliced.v1.NodeService.GetWallet:output_type -> spliced.v1.GetWalletResponse
-	17,  // 179: spliced.v1.NodeService.Withdraw:output_type -> spliced.v1.WithdrawResponse
-	19,  // 180: spliced.v1.NodeService.ListTransactions:output_type -> spliced.v1.ListTransactionsResponse
-	21,  // 181: spliced.v1.NodeService.BumpTransaction:output_type -> spliced.v1.BumpTransactionResponse
-	24,  // 182: spliced.v1.NodeService.OpenChannels:output_type -> spliced.v1.OpenChannelsResponse
-	26,  // 183: spliced.v1.NodeService.ListChannels:output_type -> spliced.v1.ListChannelsResponse
-	28,  // 184: spliced.v1.NodeService.GetChannel:output_type -> spliced.v1.GetChannelResponse
-	32,  // 185: spliced.v1.NodeService.CloseChannel:output_type -> spliced.v1.CloseChannelResponse
-	30,  // 186: spliced.v1.NodeService.SetChannelPolicy:output_type -> spliced.v1.SetChannelPolicyResponse
-	34,  // 187: spliced.v1.NodeService.QuoteChannel:output_type -> spliced.v1.QuoteChannelResponse
-	181, // 188: spliced.v1.NodeService.CreateOffer:output_type -> spliced.v1.CreateOfferResponse
-	182, // 189: spliced.v1.NodeService.ListOffers:output_type -> spliced.v1.ListOffersResponse
-	183, // 190: spliced.v1.NodeService.WithdrawOffer:output_type -> spliced.v1.WithdrawOfferResponse
-	184, // 191: spliced.v1.NodeService.SetReceiving:output_type -> spliced.v1.SetReceivingResponse
-	185, // 192: spliced.v1.NodeService.GetReceiving:output_type -> spliced.v1.GetReceivingResponse
-	186, // 193: spliced.v1.NodeService.RequestInvoice:output_type -> spliced.v1.RequestInvoiceResponse
-	37,  // 194: spliced.v1.NodeService.CreateInvoice:output_type -> spliced.v1.CreateInvoiceResponse
-	39,  // 195: spliced.v1.NodeService.SettleInvoice:output_type -> spliced.v1.SettleInvoiceResponse
-	41,  // 196: spliced.v1.NodeService.CancelInvoice:output_type -> spliced.v1.CancelInvoiceResponse
-	50,  // 197: spliced.v1.NodeService.GetInvoice:output_type -> spliced.v1.GetInvoiceResponse
-	78,  // 198: spliced.v1.NodeService.ListInvoices:output_type -> spliced.v1.ListInvoicesResponse
-	44,  // 199: spliced.v1.NodeService.DecodeInvoice:output_type -> spliced.v1.DecodeInvoiceResponse
-	47,  // 200: spliced.v1.NodeService.QuotePayment:output_type -> spliced.v1.QuotePaymentResponse
-	52,  // 201: spliced.v1.NodeService.PayInvoice:output_type -> spliced.v1.PayInvoiceResponse
-	187, // 202: spliced.v1.NodeService.DecodeDestination:output_type -> spliced.v1.DecodeDestinationResponse
-	188, // 203: spliced.v1.NodeService.ResolveLightningAddress:output_type -> spliced.v1.ResolveLightningAddressResponse
-	189, // 204: spliced.v1.NodeService.PayLightningAddress:output_type -> spliced.v1.PayLightningAddressResponse
-	190, // 205: spliced.v1.NodeService.PayOffer:output_type -> spliced.v1.PayOfferResponse
-	191, // 206: spliced.v1.NodeService.ResolveWithdrawCode:output_type -> spliced.v1.ResolveWithdrawCodeResponse
-	192, // 207: spliced.v1.NodeService.RedeemWithdrawCode:output_type -> spliced.v1.RedeemWithdrawCodeResponse
-	54,  // 208: spliced.v1.NodeService.Keysend:output_type -> spliced.v1.KeysendResponse
-	56,  // 209: spliced.v1.NodeService.GetPayment:output_type -> spliced.v1.GetPaymentResponse
-	80,  // 210: spliced.v1.NodeService.ListPayments:output_type -> spliced.v1.ListPaymentsResponse
-	193, // 211: spliced.v1.NodeService.ListForwards:output_type -> spliced.v1.ListForwardsResponse
-	194, // 212: spliced.v1.NodeService.GetGraph:output_type -> spliced.v1.GetGraphResponse
-	195, // 213: spliced.v1.NodeService.ListGraphChannels:output_type -> spliced.v1.ListGraphChannelsResponse
-	196, // 214: spliced.v1.NodeService.GetGraphNode:output_type -> spliced.v1.GetGraphNodeResponse
-	197, // 215: spliced.v1.NodeService.GetRoute:output_type -> spliced.v1.GetRouteResponse
-	49,  // 216: spliced.v1.NodeService.PruneHistory:output_type -> spliced.v1.PruneHistoryResponse
-	84,  // 217: spliced.v1.NodeService.QuoteSplice:output_type -> spliced.v1.QuoteSpliceResponse
-	58,  // 218: spliced.v1.NodeService.SpliceIn:output_type -> spliced.v1.SpliceInResponse
-	60,  // 219: spliced.v1.NodeService.SpliceOut:output_type -> spliced.v1.SpliceOutResponse
-	82,  // 220: spliced.v1.NodeService.BuyInbound:output_type -> spliced.v1.BuyInboundResponse
-	62,  // 221: spliced.v1.NodeService.CancelSplice:output_type -> spliced.v1.CancelSpliceResponse
-	64,  // 222: spliced.v1.NodeService.BumpSplice:output_type -> spliced.v1.BumpSpliceResponse
-	66,  // 223: spliced.v1.NodeService.ListSplices:output_type -> spliced.v1.ListSplicesResponse
-	68,  // 224: spliced.v1.NodeService.RunSettlement:output_type -> spliced.v1.RunSettlementResponse
-	70,  // 225: spliced.v1.NodeService.BumpSettlement:output_type -> spliced.v1.BumpSettlementResponse
-	72,  // 226: spliced.v1.NodeService.ListSettlements:output_type -> spliced.v1.ListSettlementsResponse
-	76,  // 227: spliced.v1.NodeService.GetSettlement:output_type -> spliced.v1.GetSettlementResponse
-	74,  // 228: spliced.v1.NodeService.ListSpliceRequests:output_type -> spliced.v1.ListSpliceRequestsResponse
-	141, // [141:229] is the sub-list for method output_type
-	53,  // [53:141] is the sub-list for method input_type
-	53,  // [53:53] is the sub-list for extension type_name
-	53,  // [53:53] is the sub-list for extension extendee
-	0,   // [0:53] is the sub-list for field type_name
+	99,  // 28: spliced.v1.GetPaymentResponse.success_action:type_name -> spliced.v1.SuccessAction
+	100, // 29: spliced.v1.SpliceInRequest.mode:type_name -> spliced.v1.SpliceMode
+	101, // 30: spliced.v1.SpliceInResponse.splice:type_name -> spliced.v1.Splice
+	100, // 31: spliced.v1.SpliceOutRequest.mode:type_name -> spliced.v1.SpliceMode
+	101, // 32: spliced.v1.SpliceOutResponse.splice:type_name -> spliced.v1.Splice
+	101, // 33: spliced.v1.CancelSpliceResponse.splice:type_name -> spliced.v1.Splice
+	95,  // 34: spliced.v1.BumpSpliceResponse.channel:type_name -> spliced.v1.Channel
+	101, // 35: spliced.v1.ListSplicesResponse.splices:type_name -> spliced.v1.Splice
+	102, // 36: spliced.v1.RunSettlementResponse.settlements:type_name -> spliced.v1.Settlement
+	102, // 37: spliced.v1.BumpSettlementResponse.settlement:type_name -> spliced.v1.Settlement
+	102, // 38: spliced.v1.ListSettlementsResponse.settlements:type_name -> spliced.v1.Settlement
+	94,  // 39: spliced.v1.ListSettlementsResponse.next_settlement_at:type_name -> google.protobuf.Timestamp
+	103, // 40: spliced.v1.ListSpliceRequestsResponse.requests:type_name -> spliced.v1.SpliceRequest
+	102, // 41: spliced.v1.GetSettlementResponse.settlement:type_name -> spliced.v1.Settlement
+	94,  // 42: spliced.v1.ListInvoicesRequest.created_from:type_name -> google.protobuf.Timestamp
+	94,  // 43: spliced.v1.ListInvoicesRequest.created_until:type_name -> google.protobuf.Timestamp
+	104, // 44: spliced.v1.ListInvoicesRequest.status:type_name -> spliced.v1.InvoiceStatus
+	96,  // 45: spliced.v1.ListInvoicesResponse.invoices:type_name -> spliced.v1.Invoice
+	94,  // 46: spliced.v1.ListPaymentsRequest.created_from:type_name -> google.protobuf.Timestamp
+	94,  // 47: spliced.v1.ListPaymentsRequest.created_until:type_name -> google.protobuf.Timestamp
+	105, // 48: spliced.v1.ListPaymentsRequest.status:type_name -> spliced.v1.PaymentStatus
+	98,  // 49: spliced.v1.ListPaymentsResponse.payments:type_name -> spliced.v1.Payment
+	101, // 50: spliced.v1.BuyInboundResponse.splice:type_name -> spliced.v1.Splice
+	57,  // 51: spliced.v1.QuoteSpliceRequest.splice_in:type_name -> spliced.v1.SpliceInRequest
+	59,  // 52: spliced.v1.QuoteSpliceRequest.splice_out:type_name -> spliced.v1.SpliceOutRequest
+	106, // 53: spliced.v1.SubscribeEventsResponse.events:type_name -> spliced.v1.Event
+	0,   // 54: spliced.v1.NodeService.GetInfo:input_type -> spliced.v1.GetInfoRequest
+	107, // 55: spliced.v1.NodeService.GetCluster:input_type -> spliced.v1.GetClusterRequest
+	108, // 56: spliced.v1.NodeService.AddMachine:input_type -> spliced.v1.AddMachineRequest
+	109, // 57: spliced.v1.NodeService.DrainMachine:input_type -> spliced.v1.DrainMachineRequest
+	110, // 58: spliced.v1.NodeService.FinalizeUpgrade:input_type -> spliced.v1.FinalizeUpgradeRequest
+	111, // 59: spliced.v1.NodeService.SetReplicas:input_type -> spliced.v1.SetReplicasRequest
+	112, // 60: spliced.v1.NodeService.SetZones:input_type -> spliced.v1.SetZonesRequest
+	113, // 61: spliced.v1.NodeService.SplitShard:input_type -> spliced.v1.SplitShardRequest
+	114, // 62: spliced.v1.NodeService.MergeShards:input_type -> spliced.v1.MergeShardsRequest
+	115, // 63: spliced.v1.NodeService.ListMoves:input_type -> spliced.v1.ListMovesRequest
+	116, // 64: spliced.v1.NodeService.CancelMove:input_type -> spliced.v1.CancelMoveRequest
+	117, // 65: spliced.v1.NodeService.OverrideRestart:input_type -> spliced.v1.OverrideRestartRequest
+	118, // 66: spliced.v1.NodeService.Backup:input_type -> spliced.v1.BackupRequest
+	119, // 67: spliced.v1.NodeService.GetRecovery:input_type -> spliced.v1.GetRecoveryRequest
+	120, // 68: spliced.v1.NodeService.Recover:input_type -> spliced.v1.RecoverRequest
+	121, // 69: spliced.v1.NodeService.CreateToken:input_type -> spliced.v1.CreateTokenRequest
+	122, // 70: spliced.v1.NodeService.RotateToken:input_type -> spliced.v1.RotateTokenRequest
+	123, // 71: spliced.v1.NodeService.RevokeToken:input_type -> spliced.v1.RevokeTokenRequest
+	124, // 72: spliced.v1.NodeService.ListTokens:input_type -> spliced.v1.ListTokensRequest
+	125, // 73: spliced.v1.NodeService.ListAuditLog:input_type -> spliced.v1.ListAuditLogRequest
+	126, // 74: spliced.v1.NodeService.PruneAuditLog:input_type -> spliced.v1.PruneAuditLogRequest
+	127, // 75: spliced.v1.NodeService.CreateWebhook:input_type -> spliced.v1.CreateWebhookRequest
+	128, // 76: spliced.v1.NodeService.DeleteWebhook:input_type -> spliced.v1.DeleteWebhookRequest
+	129, // 77: spliced.v1.NodeService.GetWebhooks:input_type -> spliced.v1.GetWebhooksRequest
+	130, // 78: spliced.v1.NodeService.SignMessage:input_type -> spliced.v1.SignMessageRequest
+	131, // 79: spliced.v1.NodeService.VerifyMessage:input_type -> spliced.v1.VerifyMessageRequest
+	2,   // 80: spliced.v1.NodeService.GetBalance:input_type -> spliced.v1.GetBalanceRequest
+	132, // 81: spliced.v1.NodeService.ListHistory:input_type -> spliced.v1.ListHistoryRequest
+	85,  // 82: spliced.v1.NodeService.SubscribeEvents:input_type -> spliced.v1.SubscribeEventsRequest
+	133, // 83: spliced.v1.NodeService.ExportBooks:input_type -> spliced.v1.ExportBooksRequest
+	134, // 84: spliced.v1.NodeService.GetReport:input_type -> spliced.v1.GetReportRequest
+	135, // 85: spliced.v1.NodeService.ReloadPrices:input_type -> spliced.v1.ReloadPricesRequest
+	4,   // 86: spliced.v1.NodeService.ConnectPeer:input_type -> spliced.v1.ConnectPeerRequest
+	6,   // 87: spliced.v1.NodeService.DisconnectPeer:input_type -> spliced.v1.DisconnectPeerRequest
+	8,   // 88: spliced.v1.NodeService.SetForeground:input_type -> spliced.v1.SetForegroundRequest
+	10,  // 89: spliced.v1.NodeService.ListPeers:input_type -> spliced.v1.ListPeersRequest
+	12,  // 90: spliced.v1.NodeService.NewAddress:input_type -> spliced.v1.NewAddressRequest
+	14,  // 91: spliced.v1.NodeService.GetWallet:input_type -> spliced.v1.GetWalletRequest
+	16,  // 92: spliced.v1.NodeService.Withdraw:input_type -> spliced.v1.WithdrawRequest
+	18,  // 93: spliced.v1.NodeService.ListTransactions:input_type -> spliced.v1.ListTransactionsRequest
+	20,  // 94: spliced.v1.NodeService.BumpTransaction:input_type -> spliced.v1.BumpTransactionRequest
+	22,  // 95: spliced.v1.NodeService.OpenChannels:input_type -> spliced.v1.OpenChannelsRequest
+	25,  // 96: spliced.v1.NodeService.ListChannels:input_type -> spliced.v1.ListChannelsRequest
+	27,  // 97: spliced.v1.NodeService.GetChannel:input_type -> spliced.v1.GetChannelRequest
+	31,  // 98: spliced.v1.NodeService.CloseChannel:input_type -> spliced.v1.CloseChannelRequest
+	29,  // 99: spliced.v1.NodeService.SetChannelPolicy:input_type -> spliced.v1.SetChannelPolicyRequest
+	33,  // 100: spliced.v1.NodeService.QuoteChannel:input_type -> spliced.v1.QuoteChannelRequest
+	136, // 101: spliced.v1.NodeService.CreateOffer:input_type -> spliced.v1.CreateOfferRequest
+	137, // 102: spliced.v1.NodeService.ListOffers:input_type -> spliced.v1.ListOffersRequest
+	138, // 103: spliced.v1.NodeService.WithdrawOffer:input_type -> spliced.v1.WithdrawOfferRequest
+	139, // 104: spliced.v1.NodeService.SetReceiving:input_type -> spliced.v1.SetReceivingRequest
+	140, // 105: spliced.v1.NodeService.GetReceiving:input_type -> spliced.v1.GetReceivingRequest
+	141, // 106: spliced.v1.NodeService.RequestInvoice:input_type -> spliced.v1.RequestInvoiceRequest
+	36,  // 107: spliced.v1.NodeService.CreateInvoice:input_type -> spliced.v1.CreateInvoiceRequest
+	38,  // 108: spliced.v1.NodeService.SettleInvoice:input_type -> spliced.v1.SettleInvoiceRequest
+	40,  // 109: spliced.v1.NodeService.CancelInvoice:input_type -> spliced.v1.CancelInvoiceRequest
+	42,  // 110: spliced.v1.NodeService.GetInvoice:input_type -> spliced.v1.GetInvoiceRequest
+	77,  // 111: spliced.v1.NodeService.ListInvoices:input_type -> spliced.v1.ListInvoicesRequest
+	43,  // 112: spliced.v1.NodeService.DecodeInvoice:input_type -> spliced.v1.DecodeInvoiceRequest
+	46,  // 113: spliced.v1.NodeService.QuotePayment:input_type -> spliced.v1.QuotePaymentRequest
+	51,  // 114: spliced.v1.NodeService.PayInvoice:input_type -> spliced.v1.PayInvoiceRequest
+	142, // 115: spliced.v1.NodeService.DecodeDestination:input_type -> spliced.v1.DecodeDestinationRequest
+	143, // 116: spliced.v1.NodeService.ResolveLightningAddress:input_type -> spliced.v1.ResolveLightningAddressRequest
+	144, // 117: spliced.v1.NodeService.PayLightningAddress:input_type -> spliced.v1.PayLightningAddressRequest
+	145, // 118: spliced.v1.NodeService.PayOffer:input_type -> spliced.v1.PayOfferRequest
+	146, // 119: spliced.v1.NodeService.ResolveWithdrawCode:input_type -> spliced.v1.ResolveWithdrawCodeRequest
+	147, // 120: spliced.v1.NodeService.RedeemWithdrawCode:input_type -> spliced.v1.RedeemWithdrawCodeRequest
+	53,  // 121: spliced.v1.NodeService.Keysend:input_type -> spliced.v1.KeysendRequest
+	55,  // 122: spliced.v1.NodeService.GetPayment:input_type -> spliced.v1.GetPaymentRequest
+	79,  // 123: spliced.v1.NodeService.ListPayments:input_type -> spliced.v1.ListPaymentsRequest
+	148, // 124: spliced.v1.NodeService.ListForwards:input_type -> spliced.v1.ListForwardsRequest
+	149, // 125: spliced.v1.NodeService.GetGraph:input_type -> spliced.v1.GetGraphRequest
+	150, // 126: spliced.v1.NodeService.ListGraphChannels:input_type -> spliced.v1.ListGraphChannelsRequest
+	151, // 127: spliced.v1.NodeService.GetGraphNode:input_type -> spliced.v1.GetGraphNodeRequest
+	152, // 128: spliced.v1.NodeService.GetRoute:input_type -> spliced.v1.GetRouteRequest
+	48,  // 129: spliced.v1.NodeService.PruneHistory:input_type -> spliced.v1.PruneHistoryRequest
+	83,  // 130: spliced.v1.NodeService.QuoteSplice:input_type -> spliced.v1.QuoteSpliceRequest
+	57,  // 131: spliced.v1.NodeService.SpliceIn:input_type -> spliced.v1.SpliceInRequest
+	59,  // 132: spliced.v1.NodeService.SpliceOut:input_type -> spliced.v1.SpliceOutRequest
+	81,  // 133: spliced.v1.NodeService.BuyInbound:input_type -> spliced.v1.BuyInboundRequest
+	61,  // 134: spliced.v1.NodeService.CancelSplice:input_type -> spliced.v1.CancelSpliceRequest
+	63,  // 135: spliced.v1.NodeService.BumpSplice:input_type -> spliced.v1.BumpSpliceRequest
+	65,  // 136: spliced.v1.NodeService.ListSplices:input_type -> spliced.v1.ListSplicesRequest
+	67,  // 137: spliced.v1.NodeService.RunSettlement:input_type -> spliced.v1.RunSettlementRequest
+	69,  // 138: spliced.v1.NodeService.BumpSettlement:input_type -> spliced.v1.BumpSettlementRequest
+	71,  // 139: spliced.v1.NodeService.ListSettlements:input_type -> spliced.v1.ListSettlementsRequest
+	75,  // 140: spliced.v1.NodeService.GetSettlement:input_type -> spliced.v1.GetSettlementRequest
+	73,  // 141: spliced.v1.NodeService.ListSpliceRequests:input_type -> spliced.v1.ListSpliceRequestsRequest
+	1,   // 142: spliced.v1.NodeService.GetInfo:output_type -> spliced.v1.GetInfoResponse
+	153, // 143: spliced.v1.NodeService.GetCluster:output_type -> spliced.v1.GetClusterResponse
+	154, // 144: spliced.v1.NodeService.AddMachine:output_type -> spliced.v1.AddMachineResponse
+	155, // 145: spliced.v1.NodeService.DrainMachine:output_type -> spliced.v1.DrainMachineResponse
+	156, // 146: spliced.v1.NodeService.FinalizeUpgrade:output_type -> spliced.v1.FinalizeUpgradeResponse
+	157, // 147: spliced.v1.NodeService.SetReplicas:output_type -> spliced.v1.SetReplicasResponse
+	158, // 148: spliced.v1.NodeService.SetZones:output_type -> spliced.v1.SetZonesResponse
+	159, // 149: spliced.v1.NodeService.SplitShard:output_type -> spliced.v1.SplitShardResponse
+	160, // 150: spliced.v1.NodeService.MergeShards:output_type -> spliced.v1.MergeShardsResponse
+	161, // 151: spliced.v1.NodeService.ListMoves:output_type -> spliced.v1.ListMovesResponse
+	162, // 152: spliced.v1.NodeService.CancelMove:output_type -> spliced.v1.CancelMoveResponse
+	163, // 153: spliced.v1.NodeService.OverrideRestart:output_type -> spliced.v1.OverrideRestartResponse
+	164, // 154: spliced.v1.NodeService.Backup:output_type -> spliced.v1.BackupResponse
+	165, // 155: spliced.v1.NodeService.GetRecovery:output_type -> spliced.v1.GetRecoveryResponse
+	166, // 156: spliced.v1.NodeService.Recover:output_type -> spliced.v1.RecoverResponse
+	167, // 157: spliced.v1.NodeService.CreateToken:output_type -> spliced.v1.CreateTokenResponse
+	168, // 158: spliced.v1.NodeService.RotateToken:output_type -> spliced.v1.RotateTokenResponse
+	169, // 159: spliced.v1.NodeService.RevokeToken:output_type -> spliced.v1.RevokeTokenResponse
+	170, // 160: spliced.v1.NodeService.ListTokens:output_type -> spliced.v1.ListTokensResponse
+	171, // 161: spliced.v1.NodeService.ListAuditLog:output_type -> spliced.v1.ListAuditLogResponse
+	172, // 162: spliced.v1.NodeService.PruneAuditLog:output_type -> spliced.v1.PruneAuditLogResponse
+	173, // 163: spliced.v1.NodeService.CreateWebhook:output_type -> spliced.v1.CreateWebhookResponse
+	174, // 164: spliced.v1.NodeService.DeleteWebhook:output_type -> spliced.v1.DeleteWebhookResponse
+	175, // 165: spliced.v1.NodeService.GetWebhooks:output_type -> spliced.v1.GetWebhooksResponse
+	176, // 166: spliced.v1.NodeService.SignMessage:output_type -> spliced.v1.SignMessageResponse
+	177, // 167: spliced.v1.NodeService.VerifyMessage:output_type -> spliced.v1.VerifyMessageResponse
+	3,   // 168: spliced.v1.NodeService.GetBalance:output_type -> spliced.v1.GetBalanceResponse
+	178, // 169: spliced.v1.NodeService.ListHistory:output_type -> spliced.v1.ListHistoryResponse
+	86,  // 170: spliced.v1.NodeService.SubscribeEvents:output_type -> spliced.v1.SubscribeEventsResponse
+	179, // 171: spliced.v1.NodeService.ExportBooks:output_type -> spliced.v1.ExportBooksResponse
+	180, // 172: spliced.v1.NodeService.GetReport:output_type -> spliced.v1.GetReportResponse
+	181, // 173: spliced.v1.NodeService.ReloadPrices:output_type -> spliced.v1.ReloadPricesResponse
+	5,   // 174: spliced.v1.NodeService.ConnectPeer:output_type -> spliced.v1.ConnectPeerResponse
+	7,   // 175: spliced.v1.NodeService.DisconnectPeer:output_type -> spliced.v1.DisconnectPeerResponse
+	9,   // 176: spliced.v1.NodeService.SetForeground:output_type -> spliced.v1.SetForegroundResponse
+	11,  // 177: spliced.v1.NodeService.ListPeers:output_type -> spliced.v1.ListPeersResponse
+	13,  // 178: spliced.v1.NodeService.NewAddress:output_type -> spliced.v1.NewAddressResponse
+	15,  // 179: spliced.v1.NodeService.GetWallet:output_type -> spliced.v1.GetWalletResponse
+	17,  // 180: spliced.v1.NodeService.Withdraw:output_type -> spliced.v1.WithdrawResponse
+	19,  // 181: spliced.v1.NodeService.ListTransactions:output_type -> spliced.v1.ListTransactionsResponse
+	21,  // 182: spliced.v1.NodeService.BumpTransaction:output_type -> spliced.v1.BumpTransactionResponse
+	24,  // 183: spliced.v1.NodeService.OpenChannels:output_type -> spliced.v1.OpenChannelsResponse
+	26,  // 184: spliced.v1.NodeService.ListChannels:output_type -> spliced.v1.ListChannelsResponse
+	28,  // 185: spliced.v1.NodeService.GetChannel:output_type -> spliced.v1.GetChannelResponse
+	32,  // 186: spliced.v1.NodeService.CloseChannel:output_type -> spliced.v1.CloseChannelResponse
+	30,  // 187: spliced.v1.NodeService.SetChannelPolicy:output_type -> spliced.v1.SetChannelPolicyResponse
+	34,  // 188: spliced.v1.NodeService.QuoteChannel:output_type -> spliced.v1.QuoteChannelResponse
+	182, // 189: spliced.v1.NodeService.CreateOffer:output_type -> spliced.v1.CreateOfferResponse
+	183, // 190: spliced.v1.NodeService.ListOffers:output_type -> spliced.v1.ListOffersResponse
+	184, // 191: spliced.v1.NodeService.WithdrawOffer:output_type -> spliced.v1.WithdrawOfferResponse
+	185, // 192: spliced.v1.NodeService.SetReceiving:output_type -> spliced.v1.SetReceivingResponse
+	186, // 193: spliced.v1.NodeService.GetReceiving:output_type -> spliced.v1.GetReceivingResponse
+	187, // 194: spliced.v1.NodeService.RequestInvoice:output_type -> spliced.v1.RequestInvoiceResponse
+	37,  // 195: spliced.v1.NodeService.CreateInvoice:output_type -> spliced.v1.CreateInvoiceResponse
+	39,  // 196: spliced.v1.NodeService.SettleInvoice:output_type -> spliced.v1.SettleInvoiceResponse
+	41,  // 197: spliced.v1.NodeService.CancelInvoice:output_type -> spliced.v1.CancelInvoiceResponse
+	50,  // 198: spliced.v1.NodeService.GetInvoice:output_type -> spliced.v1.GetInvoiceResponse
+	78,  // 199: spliced.v1.NodeService.ListInvoices:output_type -> spliced.v1.ListInvoicesResponse
+	44,  // 200: spliced.v1.NodeService.DecodeInvoice:output_type -> spliced.v1.DecodeInvoiceResponse
+	47,  // 201: spliced.v1.NodeService.QuotePayment:output_type -> spliced.v1.QuotePaymentResponse
+	52,  // 202: spliced.v1.NodeService.PayInvoice:output_type -> spliced.v1.PayInvoiceResponse
+	188, // 203: spliced.v1.NodeService.DecodeDestination:output_type -> spliced.v1.DecodeDestinationResponse
+	189, // 204: spliced.v1.NodeService.ResolveLightningAddress:output_type -> spliced.v1.ResolveLightningAddressResponse
+	190, // 205: spliced.v1.NodeService.PayLightningAddress:output_type -> spliced.v1.PayLightningAddressResponse
+	191, // 206: spliced.v1.NodeService.PayOffer:output_type -> spliced.v1.PayOfferResponse
+	192, // 207: spliced.v1.NodeService.ResolveWithdrawCode:output_type -> spliced.v1.ResolveWithdrawCodeResponse
+	193, // 208: spliced.v1.NodeService.RedeemWithdrawCode:output_type -> spliced.v1.RedeemWithdrawCodeResponse
+	54,  // 209: spliced.v1.NodeService.Keysend:output_type -> spliced.v1.KeysendResponse
+	56,  // 210: spliced.v1.NodeService.GetPayment:output_type -> spliced.v1.GetPaymentResponse
+	80,  // 211: spliced.v1.NodeService.ListPayments:output_type -> spliced.v1.ListPaymentsResponse
+	194, // 212: spliced.v1.NodeService.ListForwards:output_type -> spliced.v1.ListForwardsResponse
+	195, // 213: spliced.v1.NodeService.GetGraph:output_type -> spliced.v1.GetGraphResponse
+	196, // 214: spliced.v1.NodeService.ListGraphChannels:output_type -> spliced.v1.ListGraphChannelsResponse
+	197, // 215: spliced.v1.NodeService.GetGraphNode:output_type -> spliced.v1.GetGraphNodeResponse
+	198, // 216: spliced.v1.NodeService.GetRoute:output_type -> spliced.v1.GetRouteResponse
+	49,  // 217: spliced.v1.NodeService.PruneHistory:output_type -> spliced.v1.PruneHistoryResponse
+	84,  // 218: spliced.v1.NodeService.QuoteSplice:output_type -> spliced.v1.QuoteSpliceResponse
+	58,  // 219: spliced.v1.NodeService.SpliceIn:output_type -> spliced.v1.SpliceInResponse
+	60,  // 220: spliced.v1.NodeService.SpliceOut:output_type -> spliced.v1.SpliceOutResponse
+	82,  // 221: spliced.v1.NodeService.BuyInbound:output_type -> spliced.v1.BuyInboundResponse
+	62,  // 222: spliced.v1.NodeService.CancelSplice:output_type -> spliced.v1.CancelSpliceResponse
+	64,  // 223: spliced.v1.NodeService.BumpSplice:output_type -> spliced.v1.BumpSpliceResponse
+	66,  // 224: spliced.v1.NodeService.ListSplices:output_type -> spliced.v1.ListSplicesResponse
+	68,  // 225: spliced.v1.NodeService.RunSettlement:output_type -> spliced.v1.RunSettlementResponse
+	70,  // 226: spliced.v1.NodeService.BumpSettlement:output_type -> spliced.v1.BumpSettlementResponse
+	72,  // 227: spliced.v1.NodeService.ListSettlements:output_type -> spliced.v1.ListSettlementsResponse
+	76,  // 228: spliced.v1.NodeService.GetSettlement:output_type -> spliced.v1.GetSettlementResponse
+	74,  // 229: spliced.v1.NodeService.ListSpliceRequests:output_type -> spliced.v1.ListSpliceRequestsResponse
+	142, // [142:230] is the sub-list for method output_type
+	54,  // [54:142] is the sub-list for method input_type
+	54,  // [54:54] is the sub-list for extension type_name
+	54,  // [54:54] is the sub-list for extension extendee
+	0,   // [0:54] is the sub-list for field type_name
 }
 
 func init() { file_spliced_v1_service_proto_init() }
