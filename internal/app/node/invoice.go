@@ -6,7 +6,6 @@ import (
 	"crypto/rand"
 	"crypto/sha256"
 	"errors"
-	"fmt"
 	"slices"
 	"strconv"
 	"time"
@@ -130,7 +129,7 @@ func (n *Node) warnOfHints(ctx context.Context, amount ln.Msat, hints [][]ln.Hop
 	}
 	switch {
 	case len(hints) > 1 && len(channels) > 1 && channels[0].Receivable < amount && amount <= together:
-		return fmt.Sprintf("no channel can receive more than %d msat, so this invoice can be paid only in several parts", channels[0].Receivable)
+		return inPartsOnly(channels[0].Receivable)
 	case len(channels) > 0:
 		return unpayable(amount, channels[0].Receivable, true)
 	}

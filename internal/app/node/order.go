@@ -46,6 +46,16 @@ func (p *Purchase) check(amount ln.Msat) error {
 
 // buyFor lets an invoice buy room, and gives add its fee and its seller. roomiest is the channel that can receive the most, or nil.
 func (n *Node) buyFor(ctx context.Context, inv *invoice.Invoice, add *op.AddInvoice, p *Purchase, roomiest *op.Channel) (warning string, err error) {
+	if roomiest != nil && inv.Amount > p.room(roomiest) {
+		channels, err := n.openChannels(ctx)
+		if err != nil {
+			return "", err
+		}
+		if parts := op.InParts(channels, p.Peer, inv.Amount); parts != nil {
+			inv.Hints, add.Seller = op.HintsTo(parts), &p.Peer
+			return inPartsOnly(parts[0].Receivable), nil
+		}
+	}
 	switch {
 	case max(inv.Amount, 1) > p.room(roomiest) && p.policy != nil:
 		return n.buyByPolicy(ctx, inv, add, p, roomiest), nil
@@ -153,6 +163,10 @@ func (n *Node) onlyDialled(ctx context.Context) (ln.NodeID, error) {
 		return ln.NodeID{}, op.BadField("node_id", "must name the hub, since the node dials %d peers", len(dialled))
 	}
 	return dialled[0], nil
+}
+
+func inPartsOnly(largest ln.Msat) string {
+	return fmt.Sprintf("no channel can receive more than %d msat, so this invoice can be paid only in several parts", largest)
 }
 
 // unpayable says why an invoice cannot be paid over channels of which the best receives that much, or returns "".

@@ -127,7 +127,14 @@ func (n *Node) QuotePayment(ctx context.Context, r *PayInvoice) (*op.PaymentQuot
 			return call[op.PaymentQuote](ctx, n, n.shardOf(pay.Hash[:]), q)
 		},
 	}
-	return quoter.Quote(pay)
+	quote, err := quoter.Quote(pay)
+	if hasCode(err, op.InsufficientFunds) && !n.cfg.Coordinator {
+		if _, err := n.currentChannels(ctx, r.Channel); err != nil {
+			return nil, err
+		}
+		return quoter.Quote(pay)
+	}
+	return quote, err
 }
 
 // outlets lists the channels of a node whose payments' shards cannot see them all. A hub needs at most those to the payee.

@@ -3,9 +3,12 @@ package node
 import (
 	"cmp"
 	"context"
+	"slices"
 	"sort"
 
+	"harborlane.example/spliced/internal/base/format"
 	"harborlane.example/spliced/internal/base/ln"
+	"harborlane.example/spliced/internal/chain"
 	"harborlane.example/spliced/internal/contract/op"
 )
 
@@ -18,9 +21,12 @@ func (n *Node) QuoteAll(ctx context.Context, r *PayInvoice) (*op.PaymentQuote, e
 	case r.Amount != 0:
 		return nil, op.BadField("amount_msat", "must be left out with all")
 	}
-	channels, err := n.ListChannels(ctx, &op.ListChannels{Alias: r.Channel, Live: true})
+	channels, err := n.currentChannels(ctx, r.Channel)
 	if err != nil {
 		return nil, err
+	}
+	if slices.ContainsFunc(channels, unlocked) {
+		return nil, op.ErrUnlocked
 	}
 	if r.Invoice == "" {
 		return quoteAllToAnyone(channels)
@@ -48,6 +54,15 @@ func (n *Node) QuoteAll(ctx context.Context, r *PayInvoice) (*op.PaymentQuote, e
 		return nil, err
 	}
 	return quote(max(1, amount))
+}
+
+// currentChannels lists the live channels, or one, once a phone that has just started has heard what it has missed.
+func (n *Node) currentChannels(ctx context.Context, alias ln.ShortID) ([]op.Channel, error) {
+	return n.ListChannels(ctx, &op.ListChannels{Alias: alias, Live: true, Current: format.Has(format.CurrentListings)})
+}
+
+func unlocked(c op.Channel) bool {
+	return c.Status == op.ChannelOpen && slices.ContainsFunc(c.Candidates, func(k op.Candidate) bool { return k.LocalDelta > 0 && k.Confirmations >= chain.FinalDepth })
 }
 
 // largest returns the highest amount up to most that fits, or zero.

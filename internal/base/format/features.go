@@ -89,6 +89,8 @@ const (
 	WalletSplices Feature = 10
 	// BalanceCuts is op.Cut, and op.Unshown.Share.
 	BalanceCuts Feature = 10
+	// CurrentListings is op.ListChannels.Current.
+	CurrentListings Feature = 10
 )
 
 // Wallets and sales.

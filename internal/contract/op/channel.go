@@ -107,7 +107,12 @@ type ListChannels struct {
 	MinLocal ln.Msat `cbor:"26,keyasint,omitzero"`
 	// Alarmed leaves out all but the live channels that have an alarm.
 	Alarmed bool `cbor:"27,keyasint,omitzero"`
+	// Current has a phone that has just started wait until its channels show what has become of their money meanwhile.
+	Current bool `cbor:"45,keyasint,omitzero"`
 }
+
+// ErrUnlocked refuses to size a request for everything, which would leave a splice's money behind.
+var ErrUnlocked = Errorf(Unavailable, "a splice has confirmed, and its money can be spent once the peer has locked it too; try again then")
 
 // OnlyOpen reports whether IdleSince or MinLocal is set.
 func (r *ListChannels) OnlyOpen() bool { return r.IdleSince != 0 || r.MinLocal != 0 }
@@ -159,7 +164,7 @@ type Channel struct {
 
 	Funding  wire.OutPoint `cbor:"11,keyasint"`
 	Capacity ln.Sat        `cbor:"12,keyasint"`
-	// Local, Remote and InFlight add up to Capacity. The opener's share includes the commitment fee.
+	// Local, Remote and InFlight add up to Capacity, until a close is mined. The opener's share includes the commitment fee.
 	Local    ln.Msat `cbor:"13,keyasint"`
 	Remote   ln.Msat `cbor:"14,keyasint"`
 	InFlight ln.Msat `cbor:"15,keyasint"`

@@ -1,8 +1,11 @@
 package shard
 
 import (
+	"cmp"
+	"slices"
 	"time"
 
+	"harborlane.example/spliced/internal/base/ln"
 	"harborlane.example/spliced/internal/contract/group"
 	"harborlane.example/spliced/internal/contract/op"
 	"harborlane.example/spliced/internal/groups/shard/service"
@@ -14,18 +17,21 @@ const (
 	maxAwaitingContact = 1024
 )
 
-// firstContact is the service that holds a phone's first payments after a start or a suspension, until its channels are online.
-// Before then, an offline channel says nothing of the hub. The wait begins with the first payment, because a node
-// re-establishes no channel while it catches up with the chain, however long that takes.
+// firstContact is the service that holds the calls whose answers depend on what a phone has missed, after a start or a suspension.
+//
+// Until a channel is online it says nothing of the hub, so payments wait for that. For a few round trips more its balance may be
+// too low, since it has yet to hear that a payment has failed, or to lock a splice. What needs that money waits for those too.
+// The wait begins with the first call, because a node re-establishes no channel while it catches up with the chain, however long that takes.
 type firstContact struct {
 	*host
 	// dispatch takes a call that has waited.
 	dispatch func(*group.Call)
 	calls    []*group.Call
-	until    time.Time
-	// over says that there has been a wait, or no need of one, since the suspension that ended at awake.
-	over  bool
-	awake time.Time
+	// until is zero before the first call has waited, or the first channel is online.
+	until time.Time
+	// dialling and behind are the two waits. over says that both have ended, since the suspension that ended at awake.
+	dialling, behind, over bool
+	awake                  time.Time
 }
 
 func (s *firstContact) start(r *service.Registry) {
@@ -37,55 +43,91 @@ func (s *firstContact) start(r *service.Registry) {
 
 // holds reports whether it has taken a call, which it will dispatch again.
 func (s *firstContact) holds(call *group.Call) bool {
+	if s.Coordinator {
+		return false
+	}
+	s.review()
+	if s.mustWait(call) && len(s.calls) < maxAwaitingContact {
+		s.begin()
+		s.calls = append(s.calls, call)
+		return true
+	}
+	return false
+}
+
+func (s *firstContact) begin() {
+	if s.until.IsZero() {
+		s.until = s.shared.Now.Add(firstContactWithin)
+	}
+}
+
+func (s *firstContact) mustWait(call *group.Call) bool {
 	request := call.Request
 	if keyed, ok := request.(*op.Keyed); ok {
 		request = keyed.Request
 	}
-	if _, pays := request.(*op.Pay); !pays || s.Coordinator || len(s.calls) >= maxAwaitingContact || !s.pending() {
-		return false
+	switch r := request.(type) {
+	case *op.Pay:
+		return s.dialling || s.behind && !s.affords(r.Amount+cmp.Or(r.FeeLimit, r.Amount/10))
+	case *op.ListChannels:
+		return s.behind && r.Current
+	case *op.RequestSplice:
+		return s.behind && (r.All || r.Amount < 0)
+	case *op.QuoteSplice:
+		return s.behind && (r.Request.All || r.Request.Amount < 0)
 	}
-	if len(s.calls) == 0 {
-		s.until = s.shared.Now.Add(firstContactWithin)
-	}
-	s.calls = append(s.calls, call)
-	return true
+	return false
 }
 
-// pending reports whether the open channels of a peer that we dial have yet to come online, and no other is online.
-func (s *firstContact) pending() bool {
-	if awake := s.blocks.Awake(); !awake.Equal(s.awake) {
-		s.over, s.awake = false, awake
-	}
-	if s.over {
-		return false
-	}
-	dialling := false
+func (s *firstContact) affords(amount ln.Msat) bool {
 	for e := range s.table.All() {
-		if e.Status() == op.ChannelOpen {
-			s.over = s.over || e.Online()
-			dialling = dialling || len(e.remote.addrs) > 0
+		if e.Online() && e.SoonSpendable() >= amount {
+			return true
 		}
 	}
-	s.over = s.over || !dialling
-	return !s.over
+	return false
+}
+
+// review looks at the open channels of the peers that we dial. One that is online ends the wait for the others to be.
+func (s *firstContact) review() {
+	if awake := s.blocks.Awake(); !awake.Equal(s.awake) {
+		s.over, s.until, s.awake = false, time.Time{}, awake
+	}
+	if s.dialling, s.behind = false, false; s.over {
+		return
+	}
+	online := false
+	for e := range s.table.All() {
+		if e.Status() == op.ChannelOpen {
+			dialled := len(e.remote.addrs) > 0
+			online, s.dialling = online || e.Online(), s.dialling || dialled
+			s.behind = s.behind || dialled && (e.Offering() || e.Splicer.Unlocked() || e.Splicing() && !e.Online())
+		}
+	}
+	if online || len(s.calls) > 0 {
+		s.begin()
+	}
+	s.dialling = s.dialling && !online
+	if s.over = !s.dialling && !s.behind || !s.until.IsZero() && !s.shared.Now.Before(s.until); s.over {
+		s.dialling, s.behind = false, false
+	}
 }
 
 func (s *firstContact) release() (due time.Time) {
-	if !s.pending() || len(s.calls) > 0 && !s.shared.Now.Before(s.until) {
-		calls := s.calls
-		s.calls, s.over = nil, true
-		for _, call := range calls {
-			s.dispatch(call)
-		}
+	s.review()
+	calls := s.calls
+	s.calls = nil
+	for _, call := range calls {
+		s.dispatch(call)
 	}
 	return due
 }
 
 func (s *firstContact) due() time.Time {
-	switch {
-	case len(s.calls) == 0:
+	if len(s.calls) == 0 {
 		return time.Time{}
-	case s.pending():
+	}
+	if s.review(); !slices.ContainsFunc(s.calls, func(call *group.Call) bool { return !s.mustWait(call) }) {
 		return s.until
 	}
 	return s.shared.Now

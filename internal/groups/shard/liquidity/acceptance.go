@@ -1,6 +1,7 @@
 package liquidity
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -234,13 +235,16 @@ func (s *Buyer) ShowNotes(hub ln.NodeID, conn *channel.Conn) {
 }
 
 // Awaited is what hubs have collected for our open channels, and no channel shows yet, such as a push that waits for an earlier splice.
-func (s *Buyer) Awaited() (sum ln.Msat) {
+func (s *Buyer) Awaited() ln.Msat { return s.AwaitedIn(0) }
+
+// AwaitedIn is that for one channel, or with zero for all.
+func (s *Buyer) AwaitedIn(alias ln.ShortID) (sum ln.Msat) {
 	if s.acceptor == nil {
 		return 0
 	}
 	for _, a := range s.acceptor.accepted {
 		shows := func(e *channel.Channel) bool { return e.Splicer.ShowsPush(a.Hash) || e.Opening.ShowsRepayment(a.Hash) }
-		if a.Note != nil && !a.Note.IsReceipt() && s.acceptor.isOpen(a) && !slices.ContainsFunc(s.peers.ChannelsOf(a.Peer), shows) {
+		if cmp.Or(alias, a.Channel) == a.Channel && a.Note != nil && !a.Note.IsReceipt() && s.acceptor.isOpen(a) && !slices.ContainsFunc(s.peers.ChannelsOf(a.Peer), shows) {
 			lacks, _ := s.acceptor.invoices.Lacks(a.Hash)
 			sum += lacks
 		}

@@ -146,11 +146,7 @@ func (s *Seller) prepareOffer(o *order, f *firstPayment, e *channel.Channel) {
 	o.arrival = a
 	m := &a.offer
 	m.Via = e.ID
-	capacity, topUp := e.Funding.Capacity+e.Splicer.Pushing(), max(0, f.spare-e.SoonSpendable().Sat())
-	if capacity > e.Funding.Capacity { // An earlier push brings the spare room.
-		topUp = 0
-	}
-	m.Added = s.withinLargest(capacity+m.Push+topUp) - capacity
+	m.Added = s.toAdd(e, f)
 	member := f.members()
 	for _, p := range o.Parts {
 		if member(&p) {
@@ -158,6 +154,12 @@ func (s *Seller) prepareOffer(o *order, f *firstPayment, e *channel.Channel) {
 		}
 	}
 	s.checkFunds(o)
+}
+
+// toAdd is a payment's push, with the spare room that its channel would lack once the earlier pushes have locked.
+func (s *Seller) toAdd(e *channel.Channel, f *firstPayment) ln.Sat {
+	capacity, room := e.Funding.Capacity+e.Splicer.Pushing(), e.SoonSpendable().Sat()+e.Splicer.ToppingUp()
+	return s.withinLargest(capacity+f.push()+max(0, f.spare-room)) - capacity
 }
 
 // checkFunds has the money kept only once the payee has accepted, since a payment that is refused costs a stranger nothing.
@@ -229,8 +231,10 @@ func (s *Seller) collect(o *order, f *firstPayment) {
 		s.shard.CountPaidOut(a.channel, p.Origin)
 		s.htlcSwitch.Resolved(&p, htlc.Outcome{Preimage: a.answer.Preimage})
 	}
-	feeLimit := max(op.DefaultChainFeeLimit(m.Added), pushFeeFactor*f.openingFee.Sat())
-	s.shard.Use(a.channel).Splicer.Push(lnwire.Push{Hash: m.Hash, Amount: m.Push}, m.Added, feeLimit)
+	e := s.shard.Use(a.channel)
+	added := max(m.Push, min(m.Added, s.toAdd(e, f))) // An offer that was made beside this one may have brought the spare room.
+	feeLimit := max(op.DefaultChainFeeLimit(added), pushFeeFactor*f.openingFee.Sat())
+	e.Splicer.Push(lnwire.Push{Hash: m.Hash, Amount: m.Push}, added, feeLimit)
 	s.feed.Post(ledger.Owed(now, a.channel, m.Hash, m.Push.Msat()))
 	s.feed.Post(ledger.FeeKept(now, a.channel, m.Hash, f.amount-m.Push.Msat()))
 	s.sendResult(o.Peer, m.ArrivalID, true)

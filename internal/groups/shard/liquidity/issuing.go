@@ -97,17 +97,24 @@ func (s *acceptor) invoiceFor(request *bolt12.Request, key curve.Scalar, terms i
 	if pathID == nil {
 		return nil, errRequestPaid
 	}
-	hint := s.use(order, use).Hint
+	ways := s.inParts(use.Peer, terms.Amount)
+	if ways == nil {
+		ways = []op.Channel{{Hint: s.use(order, use).Hint, Receivable: ln.MaxMoney.Msat()}}
+	}
 	// Payers add blocks to hide the route's length, so any expiry that the hub would take now is allowed.
 	bounds := &onion.Constraints{MaxExpiry: uint32(s.shared.Tip) + htlc.MaxExpiry, MinHTLC: 1}
-	path, err := s.pathFrom(hint, curve.NewSecret(s.env.Rand()), onion.HopData{Relay: &hint.Policy, Constraints: bounds}, onion.HopData{PathID: pathID})
-	if err != nil {
-		return nil, err
+	var paths []ln.PaymentPath
+	for _, way := range ways {
+		path, err := s.pathFrom(way.Hint, curve.NewSecret(s.env.Rand()), onion.HopData{Relay: &way.Hint.Policy, Constraints: bounds}, onion.HopData{PathID: pathID})
+		if err != nil {
+			return nil, err
+		}
+		whole := way.Hint.Policy
+		whole.ExpiryDelta += terms.FinalDelta + OpeningBlocks
+		paths = append(paths, ln.PaymentPath{Path: path, Policy: whole, MinHTLC: 1, MaxHTLC: way.Receivable})
 	}
-	whole := hint.Policy
-	whole.ExpiryDelta += terms.FinalDelta + OpeningBlocks
 	return request.Invoice(bolt12.InvoiceTerms{
-		Paths:   []ln.PaymentPath{{Path: path, Policy: whole, MinHTLC: 1, MaxHTLC: ln.MaxMoney.Msat()}},
+		Paths:   paths,
 		Created: terms.Expires.Add(-invoices.OfferedFor), Expiry: invoices.OfferedFor, Hash: hash, Amount: terms.Amount, Features: lnwire.Features(nil).Offer(lnwire.BasicMPP),
 	}, key)
 }

@@ -38,22 +38,33 @@ type requestedInvoice struct {
 
 func (s *acceptor) answerRequest(from ln.NodeID, m *lnwire.InvoiceRequest) {
 	answer := &lnwire.InvoiceAnswer{Number: m.Number}
-	policy, order := s.invoices.Receiving(), s.placedWith(from)
+	policy, order, parts := s.invoices.Receiving(), s.placedWith(from), s.inParts(from, m.Amount)
 	switch {
 	case !policy.Names(from):
 		answer.Refusal = lnwire.RefusedAlways
 	case m.Amount == 0 || !policy.Covers(m.Amount):
 		answer.Refusal = lnwire.RefusedAmount
-	case m.Fee >= m.Amount || m.Fee > policy.LimitFor(m.Amount):
+	case parts == nil && (m.Fee >= m.Amount || m.Fee > policy.LimitFor(m.Amount)):
 		answer.Refusal = lnwire.RefusedFee
 	case order != nil && !s.shared.Trust.Halted:
-		answer.Invoice = s.makeRequested(from, m, policy, order)
+		answer.Invoice = s.makeRequested(from, m, policy, order, parts)
 	}
 	send(s.peers, from, answer)
 }
 
+// inParts is op.InParts.
+func (s *acceptor) inParts(hub ln.NodeID, amount ln.Msat) []op.Channel {
+	var views []op.Channel
+	for _, e := range s.peers.ChannelsOf(hub) {
+		if e.Listed() {
+			views = append(views, *e.View())
+		}
+	}
+	return op.InParts(views, hub, amount)
+}
+
 // makeRequested stores an invoice and returns its text, which is empty if it can make none now.
-func (s *acceptor) makeRequested(hub ln.NodeID, m *lnwire.InvoiceRequest, policy *op.Receiving, order *placed) string {
+func (s *acceptor) makeRequested(hub ln.NodeID, m *lnwire.InvoiceRequest, policy *op.Receiving, order *placed, parts []op.Channel) string {
 	list, ok := s.makeRoomForRequested()
 	if !ok {
 		return ""
@@ -72,7 +83,9 @@ func (s *acceptor) makeRequested(hub ln.NodeID, m *lnwire.InvoiceRequest, policy
 		add.FollowPolicy(policy)
 		use.Until = add.Expires
 	}
-	inv.Hints = [][]ln.Hop{{s.use(order, use).Hint}}
+	if inv.Hints = op.HintsTo(parts); parts == nil {
+		inv.Hints = [][]ln.Hop{{s.use(order, use).Hint}}
+	}
 	text, err := inv.Encode(s.shared.Ring.NodeKey())
 	add.Text = text
 	if err != nil || !s.invoices.AddRequested(add) {

@@ -80,6 +80,9 @@ func (sp *Splicer) checkPriced(r *op.RequestSplice) *op.Error {
 	if sp.node.Unpriced && !named {
 		return op.Errorf(op.Unavailable, "the market's fee rate is unknown until a chain server answers; try again then")
 	}
+	if r.All && sp.Unlocked() {
+		return op.ErrUnlocked
+	}
 	return nil
 }
 
@@ -134,14 +137,14 @@ func (sp *Splicer) admit(r *op.RequestSplice, p *op.PriceSplice) (ln.Sat, *op.Er
 		return 0, op.Errorf(op.Conflict, "channel %v is %s", sp.host.Alias(), status)
 	case !sp.terms.Splices:
 		return 0, op.Errorf(op.Unsupported, "the peer of channel %v does not support splicing", sp.host.Alias())
+	case r.All: // it could not be Sized
+		return 0, sp.checkPriced(r)
 	case len(sp.Payouts) >= MaxPayouts:
 		return 0, op.Errorf(op.Conflict, "channel %v has %d unfinished splices, which is the limit", sp.host.Alias(), 1+MaxPayouts)
 	case sp.Request != nil && !sp.mayQueue(r) && !sp.mayDisplace(r):
 		return 0, op.Errorf(op.Conflict, "channel %v has an unfinished splice", sp.host.Alias())
 	case r.Inbound != 0 && !sp.isMember():
 		return 0, op.Errorf(op.Unsupported, "the peer of channel %v is not our hub", sp.host.Alias())
-	case r.All: // it could not be Sized
-		return 0, sp.checkPriced(r)
 	case max(r.Amount, -r.Amount, r.Inbound) < splice.MinOutput:
 		return 0, op.BadField("amount_sat", "a splice moves at least %d sat", splice.MinOutput)
 	case r.Amount < 0 && len(r.Script) > 0 && !splice.Relays(wire.TxOut{Value: int64(-r.Amount), PkScript: r.Script}):

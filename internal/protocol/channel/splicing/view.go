@@ -25,6 +25,22 @@ func (sp *Splicer) likeliest() (best *Candidate, stands Standing) {
 	return best, stands
 }
 
+// ToppingUp is what the splices of the pushes that we owe will add to our own side.
+func (sp *Splicer) ToppingUp() (sum ln.Sat) {
+	for r := range sp.unfinished {
+		if r.Push.Amount > 0 {
+			sum += r.Amount - r.Push.Amount
+		}
+	}
+	return sum
+}
+
+// Unlocked reports whether a candidate that adds to our balance is deep enough to lock.
+func (sp *Splicer) Unlocked() bool {
+	k, _ := sp.likeliest()
+	return k != nil && k.confirmed(sp.node) && k.Stake.LocalDelta > 0
+}
+
 // recalled reports whether a member is spending back the coins that a candidate needs. The wallet then counts the return.
 func (sp *Splicer) recalled(k *Candidate) bool {
 	r := sp.Request

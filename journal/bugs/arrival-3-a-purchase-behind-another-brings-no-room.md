@@ -1,0 +1,13 @@
+# arrival-3: a purchase behind another brought no room
+
+Found by the model that tested a wallet's life.
+
+**How it showed.** A payment paid 2,000 sat for room, and left 6,150 sat of it. Twelve at once each brought a top-up.
+
+**Cause.** An offer had no top-up if any push was queued, even one that had none, and offers that were made together did not see each other.
+
+**Fix.** `toAdd` counts what the queued pushes add to the hub's side. It is worked out again when the payment is collected, and the lesser is added.
+
+**Test.** `TestAPurchaseBehindAnotherLeavesTheSpareRoom` and `TestPurchasesThatComeTogetherBringTheSpareRoomOnce`.
+
+**Cost.** Each payment of a burst still pays its fee, since each still has a splice of its own (report-7).

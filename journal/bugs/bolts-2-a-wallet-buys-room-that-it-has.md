@@ -1,0 +1,3 @@
+# bolts-2: a wallet bought room that it had
+
+Found by the model that tested offers and addresses. It has the cause, the fix and the tests of [arrival-2](arrival-2-a-payment-that-two-channels-have-room-for-is-charged.md).
