@@ -32,6 +32,7 @@ Money passes between the two groups only by letters and blocks, so equal counts 
 Every simulation compares the three sums of each honest phone before its channels are closed and at its end, unless the history says that something is pending.
 In its first 80 seeds it compared 471 times, skipped 50, and found one difference. A restored phone's close had ended, and the peer's word then gave it another output to claim.
 The total had that, while the history still called the close `succeeded`. It is now pending again.
+The next 300 seeds compared 1,714 times, and found one more: a channel that waited for its close had lost 48 msat from the total already.
 
 ## What is left
 

@@ -87,7 +87,7 @@ func TestQueuedPushesOfAChannelThatClosesComeByNewChannels(t *testing.T) {
 	a.richPayer()
 	before := a.phone.View().Local
 	pays := []*op.Pay{a.payByPolicy(a.phone.Node, tooLarge), a.payByPolicy(a.phone.Node, tooLarge), a.payByPolicy(a.phone.Node, tooLarge)}
-	a.phone.Call(&op.Close{Channel: a.phone.Alias})
+	a.phone.Tamper((*channel.Channel).Close) // A phone of 0.6.0 does not refuse this.
 	a.pass(20)
 	for _, a.pay = range pays {
 		require.Equal(t, op.InvoicePaid, a.status())

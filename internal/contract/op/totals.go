@@ -81,7 +81,11 @@ func (t *Totals) Count(c *Channel) {
 		t.QueuedIn += c.QueuedIn
 		t.QueuedOut += c.QueuedIn - c.Queued
 	case ChannelClosing, ChannelForceClosing:
-		t.Closing += c.Recovering.Msat()
+		if c.ClosingTx == (chainhash.Hash{}) && c.Recovering == c.Local.Sat() { // Only the transaction drops the fraction of a satoshi.
+			t.Closing += c.Local
+		} else {
+			t.Closing += c.Recovering.Msat()
+		}
 	case ChannelClosed:
 		return
 	}
