@@ -33,7 +33,10 @@ type Action struct {
 // A link must be HTTPS at the callback's own host, so that a payee cannot have an app open any other. The others are only text.
 func parseAction(body []byte, callback *url.URL) (*Action, error) {
 	var answer struct{ SuccessAction json.RawMessage }
-	if json.Unmarshal(body, &answer) != nil || !bytes.HasPrefix(answer.SuccessAction, []byte("{")) {
+	if json.Unmarshal(body, &answer) != nil {
+		return nil, errBadAction
+	}
+	if !bytes.HasPrefix(answer.SuccessAction, []byte("{")) {
 		return nil, nil
 	}
 	var given struct {
