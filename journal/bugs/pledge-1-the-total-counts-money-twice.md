@@ -10,4 +10,4 @@ Found by the model that judged a record of calls against the promises.
 
 **Test.** `TestTheWalletAndTheShardAreReadUntilTheyAgree` and `TestTheTotalCountsAnOpeningOnlyOnceTheWalletHasPaidForIt`.
 
-**Cost.** A phone's balance waits for a letter that is on its way, for 3 s at most, and is then `stale`. The two reads no longer overlap. A hub's balance is still read at several moments.
+**Cost.** A phone's balance waits for a letter that is on its way, for 3 s at most, and is then `stale`. A hub's balance is still read at several moments.

@@ -109,15 +109,17 @@ const (
 	cutPatience = 3 * time.Second
 )
 
-// holdings reads the wallet and then the channels. It waits out a block or a letter that has reached only one of them, and else says that they are stale.
+// holdings reads the wallet and the channels. It waits out a block or a letter that has reached only one of them, and else says that they are stale.
 func (n *Node) holdings(ctx context.Context, r *op.GetWallet) (*op.Wallet, *op.Totals, error) {
 	for patience := time.Now().Add(cutPatience); ; {
-		read, err := call[op.Wallet](ctx, n, group.Control, r)
-		if err != nil {
-			return nil, nil, err
-		}
+		var read *op.Wallet
+		var reading errgroup.Group
+		reading.Go(func() (err error) {
+			read, err = call[op.Wallet](ctx, n, group.Control, r)
+			return err
+		})
 		shards, err := callShards[op.Totals](ctx, n, &op.GetTotals{})
-		if err != nil {
+		if err := cmp.Or(err, reading.Wait()); err != nil {
 			return nil, nil, err
 		}
 		wallet, totals := *read, &op.Totals{Stale: read.Stale}

@@ -14,7 +14,15 @@ import (
 )
 
 // checkHistories holds the history, the total and the export of each honest phone to one sum, unless its history says that something is pending.
+// No block is mined meanwhile, since the three are read one after another.
 func (w *world) checkHistories() {
+	gap := w.miner.gap
+	w.miner.gap = func() time.Duration { return time.Hour }
+	w.nextBlock()
+	defer func() {
+		w.miner.gap = gap
+		w.nextBlock()
+	}()
 	for _, n := range where(w.peers(), func(n *node) bool { return n.honest() && !n.gone && n.shards == 1 }) {
 		w.await(time.Minute, "the history, the total and the export must agree", n.differentSums)
 	}
