@@ -19,14 +19,22 @@ const (
 	lossyFor = 10 * time.Second
 	// congestedFor is a few of a quiet link's packets.
 	congestedFor = 600 * time.Millisecond
+	// stalledAfter is longer than TCP takes to repeat one packet.
+	stalledAfter = 400 * time.Millisecond
 )
 
-// gauge follows the loss of packets between this machine and another, in both directions. The link's mu guards it.
+// gauge follows the loss of packets between this machine and another. The link's mu guards it.
 type gauge struct {
-	out, in       counter
+	// The connections are judged apart, since the one that loses most carries least.
+	out, in             counter
+	outLosses, inLosses losses
+	read                time.Time
+}
+
+type losses struct {
 	carried, lost float64
-	// read is the time of the last reading, and the others those of the last that passed each share.
-	read, lossy, congested time.Time
+	// These are the times of the last readings in which anything came, and that passed each share.
+	moved, lossy, congested time.Time
 }
 
 type counter struct {
@@ -53,17 +61,26 @@ func (c *counter) advance(now socket.Segments) (news socket.Segments) {
 	return news
 }
 
-func (g *gauge) note(now time.Time, carried, lost uint32) {
-	g.read, g.carried, g.lost = now, g.carried*fading+float64(carried), g.lost*fading+float64(lost)
-	if lost == 0 || g.lost < leastLost {
+func (l *losses) note(now time.Time, news socket.Segments) {
+	l.carried, l.lost = l.carried*fading+float64(news.Carried), l.lost*fading+float64(news.Lost)
+	if news.Carried > 0 {
+		l.moved = now
+	}
+	if news.Lost == 0 || l.lost < leastLost {
 		return
 	}
-	if g.lost > lossyShare*g.carried {
-		g.lossy = now
+	if l.lost > lossyShare*l.carried {
+		l.lossy = now
 	}
-	if g.lost > congestedShare*g.carried {
-		g.congested = now
+	if l.lost > congestedShare*l.carried {
+		l.congested = now
 	}
+}
+
+// judge takes a stall that follows a loss for more of it. The fuller a network is, the less gets through to be counted.
+func (l *losses) judge(now time.Time) (lossy, congested bool) {
+	lossy = now.Sub(l.lossy) < lossyFor
+	return lossy, now.Sub(l.congested) < congestedFor || lossy && now.Sub(l.moved) >= stalledAfter
 }
 
 // loss takes a reading if one is due.
@@ -72,10 +89,13 @@ func (l *link) loss() (lossy, congested bool) {
 	defer l.mu.Unlock()
 	g, now := &l.gauge, time.Now()
 	if now.Sub(g.read) >= gaugeEvery {
-		out, in := g.out.take(), g.in.take()
-		g.note(now, out.Carried+in.Carried, out.Lost+in.Lost)
+		g.read = now
+		g.outLosses.note(now, g.out.take())
+		g.inLosses.note(now, g.in.take())
 	}
-	return now.Sub(g.lossy) < lossyFor, now.Sub(g.congested) < congestedFor
+	outLossy, outCongested := g.outLosses.judge(now)
+	inLossy, inCongested := g.inLosses.judge(now)
+	return outLossy || inLossy, outCongested || inCongested
 }
 
 // Lossy reports whether packets to or from a machine have lately been lost. Its silence is then more likely TCP's than its own.

@@ -17,14 +17,16 @@ func TestOnlyALinkThatStillDeliversCountsItsLosses(t *testing.T) {
 	require.Equal(t, socket.Segments{Carried: 1}, c.advance(socket.Segments{Carried: 12, Lost: 4}), "two had been needless")
 }
 
-// losing returns a mesh whose links have each lost so many of a thousand packets. A negative number is a link that is down.
+// losing returns a mesh whose links have each lost so many of a thousand packets one way, and none the other. A negative number is a link that is down.
 func losing(lost ...int) *Mesh {
 	m, later := new(Mesh), time.Now().Add(time.Hour) // No reading is due before then.
 	m.listed.Store(int32(len(lost) + 1))
 	for i, n := range lost {
 		l := m.link(i + 1)
 		l.up = n >= 0
-		l.gauge.note(later, 1000, uint32(max(n, 0)))
+		l.gauge.read = later
+		l.gauge.outLosses.note(later, socket.Segments{Carried: 100_000})
+		l.gauge.inLosses.note(later, socket.Segments{Carried: 1000, Lost: uint32(max(n, 0))})
 	}
 	return m
 }
@@ -43,7 +45,23 @@ func TestAMachineIsCongestedOnlyIfAllItsLinksLoseMuch(t *testing.T) {
 }
 
 func TestOneLostPacketMakesNoQuietLinkLossy(t *testing.T) {
-	var g gauge
-	g.note(time.Now(), 2, 1)
-	require.Zero(t, g.lossy)
+	var l losses
+	l.note(time.Now(), socket.Segments{Carried: 2, Lost: 1})
+	require.Zero(t, l.lossy)
+}
+
+func TestAStallIsCongestionOnlyAfterALoss(t *testing.T) {
+	for lost, want := range map[uint32]bool{0: false, 4: true} {
+		var l losses
+		now := time.Now()
+		l.note(now, socket.Segments{Carried: 9, Lost: lost})
+		now = now.Add(3 * time.Second)
+		l.note(now, socket.Segments{})
+		_, congested := l.judge(now)
+		require.Equal(t, want, congested)
+
+		l.note(now, socket.Segments{Carried: 9})
+		_, congested = l.judge(now)
+		require.False(t, congested)
+	}
 }

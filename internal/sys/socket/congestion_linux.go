@@ -47,7 +47,15 @@ func RetryPromptly(conn net.Conn) error {
 	})
 }
 
+// HoldUntilClose has an adopted connection send what is next written in one packet with its end.
+func HoldUntilClose(conn net.Conn) error {
+	return onSocket(conn, func(fd int) error {
+		return os.NewSyscallError("setsockopt", unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_CORK, 1))
+	})
+}
+
 // Thin has a listener from Listen answer only a share of the SYNs that come, drawn at random. The callers' kernels repeat the others.
+// The connections that it accepts meanwhile leave their first acknowledgements to their answers.
 func Thin(l net.Listener, share float64) error {
 	if wrapper, ok := l.(interface{ NetListener() net.Listener }); ok {
 		return Thin(wrapper.NetListener(), share)
@@ -57,6 +65,13 @@ func Thin(l net.Listener, share float64) error {
 		return errors.ErrUnsupported
 	}
 	return polled.socket.control(func(fd int) error {
+		quick := 0
+		if share >= 1 {
+			quick = 1
+		}
+		if err := unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_QUICKACK, quick); err != nil {
+			return os.NewSyscallError("setsockopt", err)
+		}
 		if share >= 1 { // Accepted connections inherit a filter, and would run it for each packet.
 			if err := unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_DETACH_FILTER, 0); !errors.Is(err, unix.ENOENT) {
 				return os.NewSyscallError("setsockopt", err)

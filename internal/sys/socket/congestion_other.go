@@ -15,3 +15,6 @@ func RetryPromptly(net.Conn) error { return errors.ErrUnsupported }
 
 // Thin is not possible on this system.
 func Thin(net.Listener, float64) error { return errors.ErrUnsupported }
+
+// HoldUntilClose is not possible on this system.
+func HoldUntilClose(net.Conn) error { return errors.ErrUnsupported }
