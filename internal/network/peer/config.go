@@ -95,6 +95,8 @@ type Limits struct {
 	LeaderWait time.Duration
 	// Stranded is how long a peer may keep coming back to be sent to one address before it is relayed there (5 s).
 	Stranded time.Duration
+	// Rescue is the least time for which it is then relayed, before it is sent there once more (30 s).
+	Rescue time.Duration
 	// Idle is the silence after which the side that dialled pings (20 s). The other side waits half
 	// as long again, so that usually only one does. A link to a hub is pinged after half of it.
 	Idle time.Duration
@@ -130,6 +132,7 @@ func (l Limits) withDefaults() Limits {
 		Admission:    cmp.Or(l.Admission, 2*time.Second),
 		LeaderWait:   cmp.Or(l.LeaderWait, 2*time.Second),
 		Stranded:     cmp.Or(l.Stranded, 5*time.Second),
+		Rescue:       cmp.Or(l.Rescue, 30*time.Second),
 		Idle:         cmp.Or(l.Idle, 20*time.Second),
 		Probe:        cmp.Or(l.Probe, 3*time.Second),
 		Doubt:        cmp.Or(l.Doubt, 500*time.Millisecond),

@@ -113,6 +113,7 @@ type visitor struct {
 	init     *lnwire.Init
 	onward   bool // the machine that relays it asks this one to pass it on
 	stranded bool
+	rescues  int  // the relays that it has had to this leader, if it is stranded
 	greeted  bool // our init is sent or owed
 }
 

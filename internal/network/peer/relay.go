@@ -2,6 +2,7 @@ package peer
 
 import (
 	"fmt"
+	"sync/atomic"
 	"time"
 
 	"harborlane.example/spliced/internal/bolt/lnwire"
@@ -10,7 +11,7 @@ import (
 // relay carries a standard or stranded peer's messages to and from the leader at addr. It holds one batch in
 // each direction, so the leader's bounds and pings reach through it to the peer. After an error the peer has been sent nothing.
 func (m *Manager) relay(v *visitor, addr string) error {
-	request := &lnwire.Relay{Peer: v.peer, Stranded: v.stranded}
+	home, request := addr, &lnwire.Relay{Peer: v.peer, Stranded: v.stranded}
 	if through := m.siblings().Detour(v.peer); through != "" && !v.relayed {
 		addr, request.Onward = through, true
 	}
@@ -29,11 +30,20 @@ func (m *Manager) relay(v *visitor, addr string) error {
 	inward := make(chan struct{})
 	go func() {
 		defer close(inward)
+		defer leader.closeWrite()
 		pipe(leader, v.conn, patience, func([]byte) bool { return true })
 	}()
 	outward := make(chan struct{})
+	var expired atomic.Bool
+	if v.stranded && !v.relayed {
+		defer time.AfterFunc(m.redirects.lease(v.rescues), func() {
+			expired.Store(true)
+			leader.Close()
+		}).Stop()
+	}
 	go func() {
 		defer close(outward)
+		defer v.closeWrite()
 		pipe(v.conn, leader, patience, func(message []byte) bool {
 			if t, _ := lnwire.TypeOf(message); t != lnwire.TypeRelay {
 				return true
@@ -43,6 +53,11 @@ func (m *Manager) relay(v *visitor, addr string) error {
 			}
 			return v.relayed
 		})
+		if expired.Load() {
+			m.redirects.sendBack(v.peer, home, v.rescues+1, time.Now())
+			_ = v.socket.SetWriteDeadline(time.Now().Add(linger))
+			_ = v.send(&lnwire.Redirect{Addr: home}) // Without it, the peer comes back here.
+		}
 	}()
 	// When one direction ends, the other may still have last words to carry.
 	select {
@@ -58,9 +73,8 @@ func (m *Manager) relay(v *visitor, addr string) error {
 	return nil
 }
 
-// pipe copies the messages that pass until either side fails or stalls, and then passes the end on.
+// pipe copies the messages that pass until either side fails or stalls.
 func pipe(to, from *conn, patience time.Duration, passes func([]byte) bool) {
-	defer to.closeWrite()
 	var batch [][]byte
 	for from.socket.SetReadDeadline(time.Now().Add(patience)) == nil {
 		message, err := from.Read()

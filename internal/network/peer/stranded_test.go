@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"net"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -35,6 +36,49 @@ func TestAPhoneThatCannotReachItsLeaderIsRelayed(t *testing.T) {
 	far.Send(messages...)
 	require.Equal(t, messages, phone.collect(3))
 	require.False(t, leader.Bypassed(), "one phone says nothing of the machine")
+}
+
+func TestARelayEndsWithAnotherTryAtTheLeader(t *testing.T) {
+	t.Parallel()
+	front, leader := cluster(t, limited(Limits{Stranded: time.Nanosecond, Rescue: 20 * time.Millisecond}))
+	var open atomic.Bool
+	phone := start(t, phoneKey, func(c *Config) {
+		walledOff(leader.addr)(c)
+		walled := c.Dial
+		c.Dial = func(ctx context.Context, addr string) (net.Conn, error) {
+			if open.Load() {
+				return dialTCP(ctx, addr)
+			}
+			return walled(ctx, addr)
+		}
+	})
+	phone.Keep(id(hubKey), []string{front.addr})
+	for relays := 0; ; {
+		up, isUp := (<-leader.events).(*Up)
+		if !isUp {
+			continue
+		}
+		up.Handled()
+		if !up.Link.(*session).conn.relayed {
+			break
+		}
+		relays++
+		open.Store(relays >= 2) // It is taken back after the first.
+	}
+	require.Eventually(t, func() bool {
+		front.mu.Lock()
+		defer front.mu.Unlock()
+		return len(front.sockets) == 0
+	}, time.Minute, 10*time.Millisecond)
+}
+
+func TestAPeerThatComesBackFromItsRelayIsRelayedAtOnceAndForLonger(t *testing.T) {
+	r, now := newRedirects(Limits{Stranded: 5 * time.Second, Rescue: time.Minute}), time.Now()
+	require.Less(t, r.lease(r.rescuesOf(id(phoneKey))), 2*time.Minute)
+	r.sendBack(id(phoneKey), "a", 1, now)
+	require.True(t, r.stranded(id(phoneKey), "a", now))
+	require.GreaterOrEqual(t, r.lease(r.rescuesOf(id(phoneKey))), leaseGrowth*time.Minute)
+	require.Less(t, r.lease(1000), 24*time.Hour)
 }
 
 func TestAPhoneThatOnlyDoubtsItsLinkIsNotRelayed(t *testing.T) {
