@@ -19,9 +19,9 @@ const (
 	// maxRecalls is how often a member may cost the others a round by coming back with a new Part.
 	maxRecalls = 3
 	// A member is taken to be running for justHeard after a sign of life. A settlement is one of sleepers
-	// if one member in sleeperShare has slept.
-	justHeard    = 5 * time.Second
-	sleeperShare = 5
+	// if one member in sleeperShare has slept, or if manyDozers have done so between two steps, however large it is.
+	justHeard                = 5 * time.Second
+	sleeperShare, manyDozers = 5, 3
 	// maxTakeUps bounds what such members can cost the hub in replacements.
 	maxTakeUps = 2
 )
@@ -81,7 +81,8 @@ func (s *settlement) waitFor(m *member) time.Time {
 // waited for all the same: another round would meet more of them, and so on without end.
 func (s *settlement) reviewMembers() {
 	now := s.c.Env.Now()
-	amongSleepers := sleeperShare*len(s.where(func(m *member) bool { return m.Slept })) >= len(s.members)
+	amongSleepers := sleeperShare*len(s.where(func(m *member) bool { return m.Slept })) >= len(s.members) ||
+		len(s.where(func(m *member) bool { return m.dozed })) >= manyDozers
 	for _, m := range s.members {
 		m.prompt = !amongSleepers && !m.heard.IsZero() && (!s.overtime || now.Before(m.heard.Add(justHeard)))
 		if m.Absence != nil {
@@ -92,7 +93,13 @@ func (s *settlement) reviewMembers() {
 	s.overtime = false
 }
 
+// noteDoze takes a member that runs again. It has dozed if it had taken a step before, and the hub is not to blame.
+func (s *settlement) noteDoze(m *member) {
+	m.dozed = m.dozed || m.Absence != nil && m.Absence.grace.IsZero() && !m.heard.IsZero() && !s.excused(m)
+}
+
 func (s *settlement) noteHeard(m *member) {
+	s.noteDoze(m)
 	m.heard, m.Came = s.c.Env.Now(), m.Came || m.Absence != nil
 	s.overtime = s.overtime || m.Absence != nil && !m.heard.Before(s.deadline)
 	m.Slept = m.Slept || m.Absence != nil && m.Absence.Reason != "" && m.Absence.grace.IsZero()
@@ -101,6 +108,7 @@ func (s *settlement) noteHeard(m *member) {
 // noteReturn gives a member that runs again the time to take its step. If its broadcast splice was dropped
 // before it could be woken, it is taken up again.
 func (s *settlement) noteReturn(m *member) {
+	m.dozed = m.dozed || m.Hurried
 	if m.LeftOut == "" && m.Absence != nil {
 		m.Absence.benefit, m.Absence.offline = s.c.Env.Now().Add(justHeard), false
 	}

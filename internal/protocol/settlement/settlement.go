@@ -145,6 +145,8 @@ type member struct {
 	// heard is when it last took a step for this transaction. prompt says that it gets no time to be woken in this one.
 	heard  time.Time
 	prompt bool
+	// dozed says that it has fallen silent after a step, and come when woken.
+	dozed bool
 }
 
 type settlement struct {

@@ -269,6 +269,25 @@ func TestAMemberThatWasKeptWaitingIsWaitedFor(t *testing.T) {
 	h.released(6)
 }
 
+// Each round of a large settlement would lose another of them, and so need another round.
+func TestOnceAFewMembersHaveDozedOffTheNextIsWaitedFor(t *testing.T) {
+	h := sleepy(t, 20, 0)
+	first, dozers, next := h.phones[0], h.phones[1:4], h.phones[4]
+	putAway(first)
+	for _, p := range dozers {
+		p.Out.HoldAt(lnwire.TypeDraftAck)
+	}
+	next.Out.HoldAt(lnwire.TypeAttemptQuiet)
+	h.settle(0)
+	h.push(9*time.Second, 8*time.Second, first)
+	h.Advance(3 * time.Second)
+	for _, p := range dozers {
+		p.Out.Release()
+	}
+	h.push(30*time.Second, 12*time.Second, next)
+	h.released(20)
+}
+
 func TestAMemberThatFallsSilentInABumpIsTakenUpAgain(t *testing.T) {
 	for _, step := range steps[2:] {
 		for _, cut := range []bool{false, true} {
