@@ -74,7 +74,11 @@ func (n *Node) archiveGap(ctx context.Context, c *Cluster) string {
 		return "a shard has not said which forwards it has"
 	}
 	for _, machine := range slices.Sorted(maps.Keys(archives)) {
-		if anywhere.Overlaps(oldGaps(archives[machine], shardsOf(c, machine), heads)) {
+		switch {
+		case !anywhere.Overlaps(oldGaps(archives[machine], shardsOf(c, machine), heads)):
+		case archives[machine].Cramped:
+			return fmt.Sprintf("machine %d has too little disk space to copy the rest of the history of forwards", machine)
+		default:
 			return fmt.Sprintf("machine %d has yet to copy the history of forwards", machine)
 		}
 	}

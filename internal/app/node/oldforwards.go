@@ -63,7 +63,7 @@ func (n *Node) copySegment(ctx context.Context, machine int, heads map[group.Ind
 	ctx, cancel := context.WithTimeout(ctx, copyPatience)
 	defer cancel()
 	lacks, err := n.cfg.Forwards.Lacks(ctx, heads)
-	if err != nil || len(lacks) == 0 {
+	if err != nil || len(lacks) == 0 || n.cfg.Host.Space().Low() {
 		return false
 	}
 	conn, err := n.cfg.Host.Side(mesh.OldForwards).Dial(ctx, machine)

@@ -58,7 +58,7 @@ func (h *Host) segmentBytes() int64 {
 	case unsaved <= cfg.SegmentBytes && fits(cfg.LongSegmentBytes):
 		return cfg.LongSegmentBytes
 	}
-	return cfg.SegmentBytes
+	return min(cfg.SegmentBytes, space.longestSegment())
 }
 
 // Logged counts the bytes of records that this machine has logged since it started.

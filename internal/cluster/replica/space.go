@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"math"
 	"time"
 )
 
@@ -9,6 +10,8 @@ const (
 	// A machine leaves room for the log to run ahead of its checkpoints, for a checkpoint, and for a
 	// compaction, which grows with the store up to a bound.
 	spareSegments, storeSharePerCompaction, largestCompaction = 4, 10, 4 << 30
+	// The log holds up to three segments, and a checkpoint and a start need room beside them.
+	segmentsInFreeSpace, shortestSegment = 8, 256 << 10
 )
 
 // Space is in bytes. It is all zero if the file system does not say.
@@ -22,6 +25,14 @@ type Space struct {
 
 // Low reports whether less is free than is needed.
 func (s Space) Low() bool { return s.Free < s.Needed }
+
+// longestSegment keeps the log from filling a low disk. Each flush takes a block, so even reads would, and the next start needs room.
+func (s Space) longestSegment() int64 {
+	if s.Size == 0 {
+		return math.MaxInt64
+	}
+	return max(s.Free/segmentsInFreeSpace, shortestSegment)
+}
 
 // Space returns what was last measured of the data directory's file system.
 func (h *Host) Space() Space { return *h.space.Load() }

@@ -1,6 +1,7 @@
 package replica_test
 
 import (
+	"path/filepath"
 	"sync/atomic"
 	"testing"
 
@@ -52,4 +53,23 @@ func TestALowDiskLosesItsLeadsAndASecondStopsNewPayments(t *testing.T) {
 	eventually(t, "two go on", short([3]bool{true, false, false}))
 	c.stop(2)
 	eventually(t, "the last sound machine refuses", c.hosts[1].ShortOfSpace)
+}
+
+func TestTheLogOfALowDiskEndsItsSegmentsEarly(t *testing.T) {
+	t.Parallel()
+	var low atomic.Bool
+	low.Store(true)
+	c := newCluster(t, 1, 1, func(cfg *replica.Config) { cfg.FS, cfg.SegmentBytes = fillable{vfs.Default, &low}, 256<<20 })
+	c.allSettled()
+	c.fill(0, 0, 1000)
+	eventually(t, "the log has under half of the 2 MB that were written", func() bool {
+		var bytes int64
+		paths, _ := filepath.Glob(filepath.Join(c.configs[0].Dir, "log", "*.log"))
+		for _, path := range paths {
+			if info, err := vfs.Default.Stat(path); err == nil {
+				bytes += info.Size()
+			}
+		}
+		return bytes > 0 && bytes < 1<<20
+	})
 }

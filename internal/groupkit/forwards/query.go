@@ -86,6 +86,8 @@ type Found struct {
 	Coverage Coverage
 	// Unwanted has what one archive would not copy from another.
 	Unwanted Coverage
+	// Cramped says that its disk has no room for more copies.
+	Cramped bool
 	// Off is the answer of a machine that keeps no history.
 	Off bool
 }

@@ -21,7 +21,7 @@ func (a *Archive) Lacks(ctx context.Context, heads map[group.Index]forwards.Stam
 		for _, s := range w.snapshot() {
 			has.Merge(s.Coverage)
 		}
-		if !w.DiskLow() {
+		if !w.cramped() {
 			lacks = has.MissingUpTo(heads)
 		}
 		return nil
@@ -47,8 +47,16 @@ func (a *Archive) Copy(ctx context.Context, conn net.Conn, lacks forwards.Covera
 	if err := exchange(ctx, conn, lacks, &batches); err != nil || len(batches) == 0 {
 		return false, err
 	}
-	err := a.withWriter(ctx, func(w *writer) error { return w.writeApart(batches) })
-	return err == nil, err
+	fits := false
+	if err := a.withWriter(ctx, func(w *writer) error {
+		if fits = w.fits(batches); !fits {
+			return nil
+		}
+		return w.writeApart(batches)
+	}); err != nil {
+		return false, err
+	}
+	return fits, nil
 }
 
 // Lend answers one Copy from another machine of the node, as Serve does an Ask.

@@ -8,6 +8,7 @@ import (
 	"math"
 	"slices"
 
+	"harborlane.example/spliced/internal/base/format"
 	"harborlane.example/spliced/internal/base/ln"
 	"harborlane.example/spliced/internal/contract/group"
 	"harborlane.example/spliced/internal/groupkit/forwards"
@@ -21,7 +22,7 @@ func (a *Archive) Search(ctx context.Context, q *forwards.Query) (*forwards.Foun
 	case <-ctx.Done():
 		return nil, ctx.Err()
 	}
-	segments, unwanted, err := a.snapshot(ctx)
+	segments, found, err := a.snapshot(ctx)
 	if err != nil {
 		return nil, err
 	}
@@ -41,21 +42,22 @@ func (a *Archive) Search(ctx context.Context, q *forwards.Query) (*forwards.Foun
 			a.cfg.Log.Warn("cannot read a part of this machine's history of forwards", "file", s.path(dataSuffix), "err", err)
 		}
 	}
-	return &forwards.Found{Entries: best.entries, Coverage: coverage, Unwanted: unwanted}, nil
+	found.Entries, found.Coverage = best.entries, coverage
+	return found, nil
 }
 
-// snapshot puts the newest first.
-func (a *Archive) snapshot(ctx context.Context) ([]*segment, forwards.Coverage, error) {
+// snapshot puts the newest first. It also begins the answer to a search.
+func (a *Archive) snapshot(ctx context.Context) ([]*segment, *forwards.Found, error) {
 	var segments []*segment
-	var unwanted forwards.Coverage
+	found := new(forwards.Found)
 	if err := a.withWriter(ctx, func(w *writer) error {
-		segments, unwanted = w.snapshot(), w.unwanted()
+		segments, found.Unwanted, found.Cramped = w.snapshot(), w.unwanted(), w.cramped() && format.Has(format.CrampedArchives)
 		return nil
 	}); err != nil {
 		return nil, nil, err
 	}
 	slices.SortFunc(segments, func(a, b *segment) int { return cmp.Compare(b.Last, a.Last) })
-	return segments, unwanted, nil
+	return segments, found, nil
 }
 
 // best keeps the newest matches in bounded memory.

@@ -35,6 +35,8 @@ type writer struct {
 	dropped map[group.Index]forwards.Stamp
 	// limit is MaxBytes, or less while the disk is low.
 	limit int64
+	// refusedCopy says that the last copy did not fit.
+	refusedCopy bool
 	// open is the segment being written since begun, or nil.
 	open  *segment
 	file  vfs.File
@@ -156,10 +158,7 @@ func (w *writer) tidy() error {
 			return err
 		}
 	}
-	total := 2 * w.segmentBytes() // room for the open one and its index
-	for _, s := range w.sealed {
-		total += s.bytes
-	}
+	total := w.total()
 	w.adjustLimit(total)
 	for len(w.sealed) > 0 && (total > w.limit || w.expired(w.sealed[0])) {
 		goes := 0
@@ -173,6 +172,26 @@ func (w *writer) tidy() error {
 	}
 	return nil
 }
+
+// total leaves room for the open segment and its index.
+func (w *writer) total() int64 {
+	total := 2 * w.segmentBytes()
+	for _, s := range w.sealed {
+		total += s.bytes
+	}
+	return total
+}
+
+// fits reports whether a copy, with its index, leaves a low disk within its slack. It would otherwise push out another.
+func (w *writer) fits(batches []byte) bool {
+	total := w.total()
+	w.adjustLimit(total)
+	w.refusedCopy = w.DiskLow() && total+2*int64(len(batches)) > w.limit
+	return !w.refusedCopy
+}
+
+// cramped reports whether no more copies are wanted until the disk has room.
+func (w *writer) cramped() bool { return w.refusedCopy && w.DiskLow() }
 
 // adjustLimit stops the archive's growth while the disk is low. It frees no space: whatever is filling the disk would take that too,
 // and no other copy may be left. The slack of two segments lets a brief shortage cost nothing.
