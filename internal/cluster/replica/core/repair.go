@@ -3,6 +3,7 @@ package core
 import (
 	"slices"
 
+	"harborlane.example/spliced/internal/base/format"
 	"harborlane.example/spliced/internal/cluster/replica/core/rejoin"
 	"harborlane.example/spliced/internal/cluster/replica/core/terms"
 )
@@ -94,12 +95,17 @@ func (s *raftGroup) othersReport(ticks int, suffices func(*rejoin.Report) bool) 
 		}
 		r := s.lastReport(machine, ticks)
 		// The copy must come from a sound leader. Of two damaged followers, the one with the lower number goes first.
-		if r == nil || !r.Joined || r.LacksHistory || !suffices(r) || r.Condition.Unfit && (machine == s.leader || machine < self) {
+		if r == nil || !r.Joined || r.LacksHistory || !suffices(r) || saysUnsound(r) && (machine == s.leader || machine < self) {
 			all = false
 		}
 		s.question(machine, 0)
 	}
 	return all
+}
+
+// saysUnsound takes any unfit replica for that in a format whose reports cannot tell.
+func saysUnsound(r *rejoin.Report) bool {
+	return r.Unsound || r.Condition.Unfit && !format.Has(format.UnsoundReports)
 }
 
 func (s *raftGroup) discard() {
