@@ -40,3 +40,22 @@ func (s *raftGroup) keepsLead() bool {
 
 // lonely reports whether this replica leads with no majority that answers.
 func (s *raftGroup) lonely() bool { return s.leadership != nil && s.leadership.lonely > 0 }
+
+// lapse is a term whose lead this replica has given up for want of a majority.
+type lapse struct {
+	term uint64
+	// claimedUntil is a tick, from the first rival on.
+	claimedUntil int
+}
+
+// reclaims reports whether to ignore a pre-vote, because the lead was this replica's until the others fell silent. The peers dial here
+// first, and a machine that has stalled has its own leads still. It gives way after a moment, in case it cannot be heard.
+func (s *raftGroup) reclaims(theirs position) bool {
+	if s.lapse.term != s.term || s.state != preCandidate || s.core.fitness.reluctance() != 0 || s.unsound() || s.log.last().Compare(theirs) < 0 {
+		return false
+	}
+	if s.lapse.claimedUntil == 0 {
+		s.lapse.claimedUntil = s.ticks + electionTicks
+	}
+	return s.ticks < s.lapse.claimedUntil
+}

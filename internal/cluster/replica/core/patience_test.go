@@ -27,6 +27,21 @@ func TestALeaderThatNobodyCanReplaceOutlastsItsPartnersStall(t *testing.T) {
 	require.Equal(t, core.Nobody, w.machines[0].status().Leader, "it does not wait for good")
 }
 
+func TestASurvivorThatStallsTakesNoLeadFromTheOther(t *testing.T) {
+	for seed := range uint64(16) {
+		w := running(t, seed, 6)
+		w.machines[2].crash()
+		w.run(15*time.Second, nil)
+		stalled, healthy := w.machines[seed%2], w.machines[1-seed%2]
+		stall, before := []time.Duration{3 * time.Second, 15 * time.Second}[seed/2%2], healthy.leads()
+		w.load(stall+2*time.Second, 10)
+		stalled.frozen = w.now.Add(stall)
+		w.run(stall+5*time.Second, nil)
+		require.GreaterOrEqual(t, healthy.leads(), before, "seed %d", seed)
+		require.Equal(t, 6, healthy.leads()+stalled.leads(), "seed %d", seed)
+	}
+}
+
 // underLoss cuts the leader off, after every machine has been told that the links to it lose packets.
 func underLoss(t *testing.T, lossy bool) *world {
 	w := running(t, 1, 1)

@@ -81,6 +81,7 @@ type raftGroup struct {
 	stood      int   // the tick at which it last did
 	fruitless  int   // the terms that have begun since it knew a leader
 	vacancy    vacancy
+	lapse      lapse
 	contacts   []contact
 	sources    map[int]*source // by machine
 
@@ -240,7 +241,7 @@ func (s *raftGroup) heeds(from int, m *raftMessage) bool {
 	switch {
 	case m.Kind.isReply():
 		return !s.sidelines(from)
-	case m.Kind == preVoteRequest && (s.precedes(m.At) || m.Term == s.term+1 && s.outranks(from, m.At)):
+	case m.Kind == preVoteRequest && (s.precedes(m.At) || s.reclaims(m.At) || m.Term == s.term+1 && s.outranks(from, m.At)):
 		return false
 	case m.Kind == preVoteRequest || m.Kind == voteRequest:
 		return m.Term <= s.term || s.leader == Nobody || m.Invited

@@ -162,6 +162,7 @@ func (s *raftGroup) tickLeader() {
 	if s.ticks >= g.countAt {
 		g.countAt = s.ticks + electionTicks
 		if !s.keepsLead() {
+			s.lapse = lapse{term: s.term}
 			s.become(following, s.term, Nobody)
 			return
 		}
