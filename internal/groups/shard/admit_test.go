@@ -7,6 +7,7 @@ import (
 	"harborlane.example/spliced/internal/base/ln"
 	"harborlane.example/spliced/internal/bolt/lnwire"
 	"harborlane.example/spliced/internal/contract/op"
+	"harborlane.example/spliced/internal/groups/shard/admission"
 	"harborlane.example/spliced/internal/lab/rig"
 )
 
@@ -47,8 +48,16 @@ func sentHTLCs(e *rig.End) int {
 	return len(rig.Sent[*lnwire.UpdateAddHTLC](e.Out)) + len(rig.Sent[*lnwire.UpdateAddShort](e.Out))
 }
 
-func TestAHubThatIsBehindTellsEachPhoneOnce(t *testing.T) {
-	w, _, phones := rig.Star(t, 1, 2, rig.Options{Shards: 1})
+// network is an admission.Door.
+type network struct{ full bool }
+
+func (n *network) Congested() bool          { return n.full }
+func (*network) KeptOut(time.Duration) bool { return false }
+
+func TestAHubThatNeedsPayersToAskTellsEachPhoneOnce(t *testing.T) {
+	door := new(network)
+	controller := &admission.Controller{Door: door}
+	w, _, phones := rig.Star(t, 1, 2, rig.Options{Shards: 1, Admission: controller})
 	busy, quiet := phones[0], phones[1]
 	lag := func(by time.Duration) {
 		for range 6 * time.Second / by {
@@ -62,7 +71,14 @@ func TestAHubThatIsBehindTellsEachPhoneOnce(t *testing.T) {
 	rig.Equal(w, "notices from a hub that keeps up", len(rig.Sent[*lnwire.Overload](quiet.Far.Out)), 0)
 
 	lag(time.Second / 2)
+	limit, _ := controller.Figures()
+	w.Must(limit > 0, "a hub that is behind sets a limit")
+	rig.Equal(w, "notices from a hub whose line is short", len(rig.Sent[*lnwire.Overload](quiet.Far.Out)), 0)
+
+	door.full = true
+	lag(time.Second / 2)
 	quiet.Pay(busy, 1000).Succeeds()
+	door.full = false
 	w.Advance(5 * time.Second)
 	quiet.Pay(busy, 1000).Succeeds()
 	rig.Equal(w, "notices", rig.Sent[*lnwire.Overload](quiet.Far.Out), []*lnwire.Overload{{Active: true}, {}})
@@ -238,6 +254,23 @@ func TestAPayerBacksOffFromAHubThatDoesNotAnswer(t *testing.T) {
 		rig.Equal(h.World, "the advised wait", wait.Seconds(), seconds)
 		h.Advance(wait)
 	}
+}
+
+func TestAnOldPaymentIsNotSentAwayForLongerThanTheOverloadHasLasted(t *testing.T) {
+	h := newOverloadedHub(t)
+	preimage := ln.Preimage{1}
+	try := func() time.Duration {
+		rig.Replace(h.phone.Far.Out, func(*lnwire.AdmissionReply) []lnwire.Message { return nil })
+		call := h.phone.Call(&op.Pay{Key: "k", Payee: h.hub.ID, Hash: preimage.Hash(), Amount: 1000, Keysend: &preimage, FinalDelta: 200})
+		h.Advance(time.Second)
+		return rig.Answer[op.Payment](h.World, call).Failure.RetryAfter
+	}
+	try()
+	h.Advance(12 * time.Second)
+	h.phone.Wire.Reconnect()
+	h.Run()
+	wait := try()
+	h.Must(wait < 2*time.Second, "the advised wait", wait)
 }
 
 func TestAPayerThatIsSentAwayForLongHoldsOffItsNewPayments(t *testing.T) {

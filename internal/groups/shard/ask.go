@@ -42,7 +42,7 @@ func (s *asker) told(from ln.NodeID, m *lnwire.Overload) {
 	r := s.peers[from]
 	r.overload = nil
 	if m.Active {
-		r.overload = new(admission.Backoff)
+		r.overload = admission.NewBackoff(s.shared.Now)
 	}
 }
 
@@ -50,7 +50,7 @@ func errOverloaded(retryAfter time.Duration) *op.Error {
 	return &op.Error{Code: op.Busy, Message: "the channel's peer is overloaded, and has asked for fewer payments", RetryAfter: retryAfter}
 }
 
-// errUnanswered has a payment wait as long again as it has been tried, which is exponential backoff. A hub
+// errUnanswered has a payment wait as long again as it has been tried in this overload, which is exponential backoff. A hub
 // that is too far behind to answer would otherwise get the most requests, and they would keep it there.
 func errUnanswered(age time.Duration) *op.Error {
 	return errOverloaded(min(max(age, answerWithin), longestBackoff))
@@ -83,7 +83,7 @@ func (s *asker) ask(e *entry, o htlc.Outgoing) *op.Error {
 	}
 	r := e.remote
 	p := r.parked[len(r.parked)-1]
-	p.askedOn, p.begun = r.conn, s.shared.Now.Add(-o.Age)
+	p.askedOn, p.begun = r.conn, r.overload.Begun(s.shared.Now, o.Age)
 	r.conn.Out = append(r.conn.Out, &lnwire.AdmissionRequest{Request: p.serial, Next: o.Next, AgeMs: uint32(min(o.Age.Milliseconds(), math.MaxUint32))})
 	s.flush(r)
 	return nil

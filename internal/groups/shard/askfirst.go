@@ -27,7 +27,7 @@ func (s *admitter) askFirst(alias ln.ShortID) {
 func (s *admitter) nextIsFull(r *remote, m *lnwire.AdmissionRequest) bool {
 	if r.payer.asksFirst && !s.htlcSwitch.Shedding() {
 		r.payer.asksFirst = false
-		r.conn.Send(&lnwire.Overload{Active: s.status.Limiting})
+		r.conn.Send(&lnwire.Overload{Active: s.status.Asking})
 	}
 	return r.payer.asksFirst && s.htlcSwitch.Sheds(m.Next.Channel, m.Next.Amount)
 }

@@ -43,14 +43,22 @@ func (s *admitter) hold(r *remote) {
 		from = 0
 	}
 	switch payments := s.allowed(r, p.waited); {
-	case payments == 0:
 	case s.Named.Has(r.id) || r.awaited():
 		s.grant(r, payments)
+	case !s.status.Asking && p.uncommitted > 0 && payments == p.waited: // They have waited with those whose revocation is behind them.
+		s.grant(r, payments)
+	case !s.status.Asking:
+		s.joinLine(r, p.waited)
+	case payments == 0:
 	case p.active > 0 && s.status.Queueing: // Its payments in flight may need a revocation that comes after these.
 	default:
-		p.waiting = &admission.Request{Payments: payments, Sent: true}
-		s.request(r, p.waiting)
+		s.joinLine(r, payments)
 	}
+}
+
+func (s *admitter) joinLine(r *remote, payments int) {
+	r.payer.waiting = &admission.Request{Payments: payments, Sent: true}
+	s.request(r, r.payer.waiting)
 }
 
 func (s *admitter) resume(r *remote) {

@@ -112,6 +112,7 @@ func (w *World) Node(name string, o Options) *Node {
 	n.shard.Moves = n.followMoves()
 	n.shard.NewPrices = new(atomic.Pointer[op.Prices])
 	n.SetTower(o.Tower)
+	n.shard.Admission = o.Admission
 	if o.InFlight > 0 {
 		n.shard.Admission = admission.Fixed(o.InFlight)
 	}

@@ -8,6 +8,7 @@ import (
 	"harborlane.example/spliced/internal/bolt/lnwire"
 	"harborlane.example/spliced/internal/bolt/lsps"
 	"harborlane.example/spliced/internal/groups/shard"
+	"harborlane.example/spliced/internal/groups/shard/admission"
 	"harborlane.example/spliced/internal/money/risk"
 	"harborlane.example/spliced/internal/money/treasury"
 	"harborlane.example/spliced/internal/network/named"
@@ -55,6 +56,8 @@ type Options struct {
 	Crowded bool
 	// InFlight, if set, has it act as an overloaded machine with that limit on payments in flight.
 	InFlight int
+	// Admission is for any other state of overload.
+	Admission *admission.Controller
 	// KeysByPeer gives its channels the payment keys of format 4.
 	KeysByPeer bool
 	// OldIDs gives its channels and orders the ids of format 6, until Upgrade.

@@ -2,7 +2,9 @@
 //
 // A machine that keeps up takes them all. One that falls behind sets a limit on its payments in flight, and admits a
 // new one only when an old one ends. Whatever else uses its processors, such as handshakes or a settlement, makes
-// payments end later, and so is allowed for without being measured. journal/admission.md has the designs that were compared.
+// payments end later, and so is allowed for without being measured. The rest wait in line, unread. Only if that line
+// would grow too long are payers told to ask, and some refused. journal/admission.md and journal/the-cliff.md have the
+// designs that were compared.
 package admission
 
 import (
@@ -48,8 +50,8 @@ type Report struct {
 
 // Status is the state of a machine.
 type Status struct {
-	// Limiting says that each new payment needs a Request.
-	Limiting bool
+	// Limiting says that each new payment needs a Request, and Asking that payers should be told to make it before they send one.
+	Limiting, Asking bool
 	// PerPeer is the most payments that one peer may then have in flight or undecided.
 	PerPeer int
 	// RetryAfter is how long a refused payment should wait.
@@ -94,8 +96,26 @@ func (c *Controller) Figures() (limit int, refused uint64) {
 	return limit, c.refused
 }
 
-// Fixed returns a Controller that always has the given limit, whatever the load. It is for tests.
+// Wait returns how long events were queued in the last half second, on average, with a payment's wait in line spread
+// over its passes. It is zero if no shard has had any.
+func (c *Controller) Wait(now time.Time) time.Duration {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if now.Sub(c.limiter.period.began).Abs() > CountsFor {
+		return 0
+	}
+	return mean(c.limiter.waits[:standingPeriods/2]) + c.queue.line(now).waited/passes
+}
+
+// Fixed returns a Controller that always has the given limit, whatever the load, and has payers ask. It is for tests.
 func Fixed(limit int) *Controller {
+	c := FixedLine(limit)
+	c.limiter.asking.on = true
+	return c
+}
+
+// FixedLine is like Fixed, but nobody is told to ask.
+func FixedLine(limit int) *Controller {
 	return &Controller{limiter: limiter{fixed: true, active: true, limit: float64(limit)}}
 }
 
@@ -112,6 +132,10 @@ func (b *leakyBucket) level(now time.Time) time.Duration {
 
 func (b *leakyBucket) add(now time.Time, events int, perSecond float64) {
 	b.until = now.Add(b.level(now) + min(time.Duration(float64(events)/perSecond*float64(time.Second)), time.Second))
+}
+
+func (b *leakyBucket) spill(now time.Time, most time.Duration) {
+	b.until = now.Add(min(b.level(now), most))
 }
 
 // Client is one shard's access to the Controller.
@@ -153,23 +177,34 @@ func (s *Client) Exchange(now time.Time, report Report) (status Status, decided 
 		}
 	}
 	for _, r := range report.Requests {
-		r.client = s
+		r.client, r.patience = s, askWait
+		if r.Sent {
+			r.patience = c.limiter.patience()
+		}
 		c.queue.push(r, now)
 	}
+	p := &c.limiter.period
+	p.line, p.backlog, p.retryAfter = c.queue.line(now), c.queue.backlog, c.refusals.level(now)
 	c.limiter.observe(now, report, c.inFlight, c.NetworkWait)
 	if c.Door != nil && c.Door.KeptOut(giveWayFor) {
 		c.limiter.giveWay()
 	}
+	// A peer that must ask pings five times less often, so on a full network they ask even if all are admitted.
+	congested := c.Door != nil && c.Door.Congested()
+	if congested && c.limiter.active {
+		c.limiter.insist()
+	}
 	c.decide(now)
 	decided, s.decided = s.decided, nil
 	status = Status{
-		Limiting: c.limiter.active, PerPeer: max(int(c.limiter.limit)/peerShare, leastPerPeer),
+		Asking: c.limiter.asking.on || congested, PerPeer: math.MaxInt32,
 		RetryAfter: max(c.refusals.level(now), shortestRetry), Queueing: c.queue.holdsUp(now), Rate: c.limiter.rate,
 	}
-	// A peer that must ask pings five times less often, so they ask even if all are admitted.
-	if !status.Limiting && c.Door != nil && c.Door.Congested() {
-		status.Limiting, status.PerPeer = true, math.MaxInt32
+	if c.limiter.active {
+		status.PerPeer = max(int(c.limiter.limit)/peerShare, leastPerPeer)
 	}
+	// While there is room and no line, a Request would only cost its payment a Step.
+	status.Limiting = status.Asking || c.limiter.active && (!c.queue.empty() || float64(c.inFlight(now)) >= c.limiter.limit)
 	return status, decided
 }
 
@@ -184,17 +219,18 @@ func (c *Controller) inFlight(now time.Time) (total int) {
 
 // decide admits requests while there is room, and refuses those that have waited too long.
 func (c *Controller) decide(now time.Time) {
-	if !c.limiter.active {
+	if !c.limiter.asking.on {
 		c.queue.backlog = 0
 	}
-	retryAfter := c.refusals.level(now)
-	c.limiter.period.expecting, c.limiter.period.deep = retryAfter > 0, retryAfter > LongestRetry/2
 	if c.queue.empty() {
 		return
 	}
 	for inFlight := c.inFlight(now); !c.queue.empty() && c.hasRoom(now, inFlight); {
 		r := c.queue.pop(c.limiter.atOnset())
 		c.admissions.add(now, r.Payments, paceRatio*c.limiter.capacity())
+		if r.Sent {
+			c.limiter.period.released += r.Payments
+		}
 		r.Admitted, inFlight = true, inFlight+r.Payments
 		r.client.inFlight, r.client.decided = r.client.inFlight+r.Payments, append(r.client.decided, r)
 	}
@@ -203,6 +239,7 @@ func (c *Controller) decide(now time.Time) {
 		c.limiter.period.refused = true
 		c.refused++
 		c.refusals.add(now, 1, c.retryRate(now))
+		c.refusals.spill(now, c.limiter.longestRetry())
 	})
 }
 

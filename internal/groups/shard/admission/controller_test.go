@@ -17,11 +17,23 @@ func TestASurgeKeepsTheMachineFullAndIsSoonOver(t *testing.T) {
 		m := scenario{seed: uint64(seed), length: 90 * second, offered: surge(peak), speed: steady(1), noRetries: seed == 5}.run()
 		t.Logf("at %v: goodput %.2f, p99 %v, %d requests, %d refused late", peak, m.leanest(17, 35), m.p99(), total(m.asked[:]), total(m.refused[40:]))
 		assert.Greater(t, m.leanest(17, 35), 0.9)
-		assert.Less(t, m.p99(), 1500*time.Millisecond)
+		m.staysFast(t, peak)
 		assert.Zero(t, total(m.asked[75:]), "10 s after the last retry, nobody asks")
 		if peak == 4 {
 			assert.Less(t, total(m.refused[40:]), 50*modelCapacity/2/100, "the backlog does not hold up new payments")
 		}
+	}
+}
+
+// staysFast counts a wait in line against a surge that is too steep for one. In any other, that wait takes the place of refusals.
+func (m *model) staysFast(t *testing.T, peak float64) {
+	t.Helper()
+	assert.Less(t, percentile(m.inFlight, 99), 1500*time.Millisecond)
+	if peak >= 2 {
+		assert.Less(t, m.p99(), 1500*time.Millisecond)
+	} else {
+		assert.Less(t, m.p99(), longestLine+1500*time.Millisecond)
+		assert.Zero(t, m.abandoned)
 	}
 }
 
@@ -67,8 +79,9 @@ func TestTheLimitIsLiftedOnAHostThatKeepsStalling(t *testing.T) {
 		for seed := range uint64(3) {
 			m := scenario{seed: seed, length: 60 * second, offered: between(load, 2, 10*second, 2*second), speed: stalling(seed, host.stops, host.runs)}.run()
 			t.Logf("%v of every %v, seed %d: %d requests, slowest %v", host.stops, host.stops+host.runs, seed, total(m.asked[:]), m.slowest)
-			require.Positive(t, total(m.asked[10:15]))
+			require.Positive(t, total(m.limited[10:15]))
 			assert.Zero(t, total(m.asked[50:]), "nobody asks any longer")
+			assert.Zero(t, m.limited[59], "the limit is lifted")
 			assert.Zero(t, m.abandoned)
 		}
 	}
@@ -88,9 +101,9 @@ func TestOneShortWaitDoesNotHideASecondOfLongOnes(t *testing.T) {
 
 func TestLastingWorkOfAnotherKindLowersTheLimit(t *testing.T) {
 	m := scenario{length: 80 * second, offered: steady(0.8), speed: between(1, 0.5, 10*second, time.Hour)}.run()
-	t.Log(m.leanest(20, 80), m.admitted[len(m.admitted)*85/100])
 	assert.Greater(t, m.leanest(20, 80), 0.4)
-	assert.Less(t, m.admitted[len(m.admitted)*85/100], 1500*time.Millisecond)
+	assert.Less(t, percentile(m.inFlight, 85), 1500*time.Millisecond)
+	assert.Positive(t, total(m.asked[40:50]), "a line cannot hold it")
 }
 
 // admitInTurn gives room to one request at a time, and returns their IDs in that order.

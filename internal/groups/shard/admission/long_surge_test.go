@@ -16,7 +16,7 @@ func TestALongSurgeKeepsAdmittedPaymentsFastAndIsSoonOver(t *testing.T) {
 	for seed, peak := range []float64{1.3, 2, 2} {
 		m := longSurge(seed, peak).run()
 		assert.Greater(t, m.leanest(11, 60), 0.9, "goodput at %v times the capacity", peak)
-		assert.Less(t, m.p99(), 1500*time.Millisecond)
+		m.staysFast(t, peak)
 		assert.Less(t, total(m.refused[65:100]), 35*modelCapacity/100, "5 s after the surge, new payments go through")
 		assert.Zero(t, total(m.asked[100:]), "nobody asks once the retries have ended")
 	}

@@ -22,10 +22,11 @@ const (
 )
 
 type payment struct {
-	due, tried, queued time.Duration
-	stage              int
-	asking, granted    bool
-	payer              *Backoff
+	// let is when it left the line, or was tried if it did not wait in one.
+	due, tried, let, queued time.Duration
+	stage                   int
+	asking, granted         bool
+	payer                   *Backoff
 	// from and to are the machines of its payer and its payee.
 	from, to *machine
 }
@@ -79,10 +80,12 @@ type model struct {
 
 	// These are by the second: successes when they end, first attempts that were refused, and requests.
 	paid, refused, asked [200]int
-	// admitted has the time that each attempt took which succeeded, and slowest the longest from a first attempt.
-	admitted  []time.Duration
-	slowest   time.Duration
-	abandoned int
+	// limited counts the ticks in which a machine had a limit.
+	limited [200]int
+	// These have the times of the payments that succeeded: from their last attempt, from their first, and without a wait in line.
+	admitted, took, inFlight []time.Duration
+	slowest                  time.Duration
+	abandoned                int
 }
 
 func (s scenario) run() *model {
@@ -111,6 +114,8 @@ func (s scenario) run() *model {
 		}
 	}
 	slices.Sort(m.admitted)
+	slices.Sort(m.took)
+	slices.Sort(m.inFlight)
 	return m
 }
 
@@ -131,7 +136,7 @@ func (m *model) after(least, most time.Duration, f func()) {
 }
 
 func (m *model) try(p *payment) {
-	p.tried, p.asking = m.now, p.from.told
+	p.tried, p.let, p.asking = m.now, m.now, p.from.told
 	if wait := p.payer.Wait(epoch.Add(m.now), m.now-p.due); p.asking && wait > 0 {
 		m.refuse(p, wait)
 	} else {
@@ -174,7 +179,10 @@ func (m *model) work(c *machine, speed float64) {
 	}
 	status, decided := c.client.Exchange(epoch.Add(m.now), c.report)
 	c.report, c.limiting = Report{InFlight: c.report.InFlight}, status.Limiting
-	m.after(m.wait(c)+100*time.Millisecond, m.wait(c)+101*time.Millisecond, func() { c.told = status.Limiting })
+	m.after(m.wait(c)+100*time.Millisecond, m.wait(c)+101*time.Millisecond, func() { c.told = status.Asking })
+	if limit, _ := c.client.controller.Figures(); limit > 0 {
+		m.limited[m.now/time.Second]++
+	}
 	for _, r := range decided {
 		m.answer(r.Peer.(*payment), r.Admitted, status.RetryAfter)
 	}
@@ -183,7 +191,7 @@ func (m *model) work(c *machine, speed float64) {
 func (m *model) answer(p *payment, admitted bool, retryAfter time.Duration) {
 	switch {
 	case admitted && !p.asking:
-		p.granted = true
+		p.granted, p.let = true, m.now
 		m.enqueue(p)
 		p.from.report.InFlight++
 	case admitted:
@@ -233,13 +241,16 @@ func (m *model) serve(c *machine, p *payment) {
 		p.from.report.InFlight--
 		m.paid[m.now/time.Second]++
 		m.admitted, m.slowest = append(m.admitted, m.now-p.tried), max(m.slowest, m.now-p.due)
+		m.took, m.inFlight = append(m.took, m.now-p.due), append(m.inFlight, m.now-p.let)
 	case stages:
 		return
 	}
 	m.travel(p)
 }
 
-func (m *model) p99() time.Duration { return m.admitted[len(m.admitted)*99/100] }
+func (m *model) p99() time.Duration { return percentile(m.admitted, 99) }
+
+func percentile(sorted []time.Duration, p int) time.Duration { return sorted[len(sorted)*p/100] }
 
 // leanest is the fewest successes in any 5 s between two seconds, as a part of the capacity.
 func (m *model) leanest(from, to int) float64 {

@@ -9,7 +9,7 @@ import (
 const (
 	// A payer that has asked is answered within askWait, since it costs little to ask again.
 	askWait = 200 * time.Millisecond
-	// LongestWait is for an HTLC that has been sent. To fail it costs half as much as to forward it.
+	// LongestWait is for an HTLC that has been sent although payers must ask. To fail it costs half as much as to forward it.
 	LongestWait = 5 * time.Second
 	// Up to shortBacklog, every payment waits its turn. Past that, the oldest would use all the capacity for
 	// as long as their payers kept trying, and every payment would be late. So first attempts are then favoured.
@@ -36,6 +36,8 @@ type Request struct {
 	client *Client
 	queued time.Time
 	rank   int64
+	// patience is how long it may wait for room.
+	patience time.Duration
 }
 
 // lane is a heap of requests of one kind, with the lowest rank first.
@@ -61,6 +63,22 @@ type queue struct {
 	// backlog is how long refused payments have lately waited in all.
 	backlog time.Duration
 	expired time.Time
+	// unread counts the payments of the requests that are Sent.
+	unread int
+}
+
+// line is the HTLCs that wait unread.
+type line struct {
+	payments int
+	// waited is that of the first.
+	waited time.Duration
+}
+
+func (q *queue) line(now time.Time) line {
+	if len(q.sent) == 0 {
+		return line{}
+	}
+	return line{q.unread, now.Sub(q.sent[0].queued)}
 }
 
 func (q *queue) empty() bool { return len(q.sent)+len(q.first)+len(q.retries) == 0 }
@@ -70,7 +88,7 @@ func (q *queue) push(r *Request, now time.Time) {
 	r.queued, r.rank = now, now.Add(-r.Age).UnixNano()
 	switch {
 	case r.Sent:
-		to = &q.sent
+		to, q.unread = &q.sent, q.unread+r.Payments
 	case r.Age == 0:
 		// The newest goes first. Otherwise each that is admitted would first wait until it was nearly refused.
 		to, r.rank = &q.first, -r.rank
@@ -83,7 +101,9 @@ func (q *queue) push(r *Request, now time.Time) {
 func (q *queue) pop(onset bool) *Request {
 	q.popped++
 	if len(q.sent) > 0 && (onset || q.popped%turns != 0) || len(q.first)+len(q.retries) == 0 {
-		return heap.Pop(&q.sent).(*Request)
+		r := heap.Pop(&q.sent).(*Request)
+		q.unread -= r.Payments
+		return r
 	}
 	q.asked++
 	if len(q.first) > 0 && q.backlog > shortBacklog && q.asked%turns != 0 || len(q.retries) == 0 {
@@ -99,6 +119,10 @@ func (q *queue) remove(unwanted func(*Request) bool) {
 		*l = slices.DeleteFunc(*l, unwanted)
 		heap.Init(l)
 	}
+	q.unread = 0
+	for _, r := range q.sent {
+		q.unread += r.Payments
+	}
 }
 
 // expire removes the requests that have waited too long, once in each PollEvery.
@@ -108,8 +132,7 @@ func (q *queue) expire(now time.Time, refuse func(*Request)) {
 	}
 	q.expired = now
 	q.remove(func(r *Request) bool {
-		waited := now.Sub(r.queued).Abs()
-		if waited < askWait || r.Sent && waited < LongestWait {
+		if now.Sub(r.queued).Abs() < r.patience {
 			return false
 		}
 		refuse(r)
@@ -117,6 +140,4 @@ func (q *queue) expire(now time.Time, refuse func(*Request)) {
 	})
 }
 
-func (q *queue) holdsUp(now time.Time) bool {
-	return len(q.sent) > 0 && now.Sub(q.sent[0].queued) >= askWait
-}
+func (q *queue) holdsUp(now time.Time) bool { return q.line(now).waited >= askWait }

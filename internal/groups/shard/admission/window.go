@@ -15,6 +15,8 @@ const (
 	// payments are under drainRatio times what it carries, it aims at drainWait, and clears the backlog in fuller batches.
 	drainRatio = 1.25
 	drainWait  = 60 * time.Millisecond
+	// While nobody asks, the load is near the capacity, and what fuller batches save decides whether the line grows.
+	lineWait = 75 * time.Millisecond
 	// Asking adds a round trip to the three for which a payment is in flight.
 	askingRatio = 4.0 / 3
 	// A long wait may be newer than the payments that have ended. So it explains only so much of their time, and leaves leastTransit of it.
@@ -30,8 +32,8 @@ const (
 type window struct {
 	// inFlight and committed are means over quickMemory. The second is in payments a second.
 	inFlight, committed float64
-	// throughput is in payments a second.
-	throughput float64
+	// These are in payments a second. throughput errs on the high side, and most is the recent peak of the plain mean.
+	throughput, mean, most float64
 	// transit is the seconds for which a payment would be in flight if the machine had no queue.
 	transit float64
 }
@@ -49,6 +51,9 @@ func (w *window) observe(length, wait time.Duration, inFlight, committed int) {
 	follow(&w.committed, rate, length, quickMemory)
 	follow(&w.throughput, rate, length, throughputMemory)
 	w.throughput = max(w.throughput, w.committed)
+	follow(&w.mean, rate, length, throughputMemory)
+	follow(&w.most, 0, length, provenMemory)
+	w.most = max(w.most, w.mean)
 	if w.inFlight < 1 {
 		return
 	}

@@ -1,0 +1,91 @@
+package admission
+
+import "time"
+
+// A line of unread HTLCs costs nothing: it needs no message, it is served in order, and a payer's payments share their signatures.
+// Requests and refusals take time from payments, so they would turn a small excess into a large one. Payers are therefore
+// told to ask only when a line cannot hold the excess. See journal/the-cliff.md.
+const (
+	// A surge that begins at askRatio times the usual rate is not left to a line.
+	askRatio = 2
+	// Nor is one of surgeExcess times the most that the machine has lately carried, once it has lasted for surgeLasts,
+	// which a backlog that is read all at once does not, and its line is longer than shortLine.
+	// Nor is any excess, once its line is longer than longestLine.
+	surgeExcess            = 1.3
+	surgeLasts             = 800 * time.Millisecond
+	shortLine, longestLine = 400 * time.Millisecond, 8 * time.Second
+	// Payers stop asking once new payments have been under calmExcess times the throughput for calmTime, with a backlog
+	// that a line can hold. That allows for what the requests cost.
+	calmExcess = 1.5
+	calmTime   = time.Second
+	// Those that were refused then come back within returnTime, and are no surge.
+	returnTime = 2 * time.Second
+)
+
+// asking says whether payers are told to ask, which they are only while there is a limit.
+type asking struct {
+	on bool
+	// age is the time since they were told, and deep how long the overload has lasted, with each second counted by its excess.
+	age, deep time.Duration
+	// calm is for how long a line would have done. While nobody asks, surge is for how long one has not.
+	calm, surge time.Duration
+}
+
+func (l *limiter) setAsking(on bool) {
+	if on == l.asking.on {
+		return
+	}
+	l.asking = asking{on: on}
+	if on {
+		l.window.transit *= askingRatio
+	} else {
+		l.asking.surge = -returnTime
+	}
+}
+
+// insist has payers ask, for a reason other than the load.
+func (l *limiter) insist() {
+	l.setAsking(true)
+	l.asking.calm = 0
+}
+
+func (l *limiter) reviewAsking(length time.Duration) {
+	a, p := &l.asking, &l.period
+	line := max(p.line.waited, time.Duration(float64(p.line.payments)/l.capacity()*float64(time.Second)))
+	most := max(l.proven, l.window.throughput, l.window.most, leastLimit)
+	if !a.on {
+		if a.surge += length; l.quickDemand < surgeExcess*most {
+			a.surge = min(a.surge, 0)
+		}
+		l.setAsking(l.active && (line > longestLine || line > shortLine && a.surge >= surgeLasts))
+		return
+	}
+	a.age += length
+	a.deep += time.Duration(max(l.quickDemand/most-surgeExcess, 0) * float64(length))
+	switch {
+	case p.retryAfter > holdOffFrom || max(line, p.backlog) > longestLine/2: // Payers that hold off hide the demand.
+		a.deep, a.calm = a.deep+length, 0
+	case l.quickDemand > calmExcess*l.window.committed:
+		a.calm = max(a.calm-length, 0)
+	default:
+		a.calm += length
+	}
+	l.setAsking(l.active && a.calm < calmTime)
+}
+
+// longestRetry sends no payer away for longer than the overload has lasted. It may end as soon, and what a machine
+// carries in a storm of reconnections says little of what it will afterwards.
+func (l *limiter) longestRetry() time.Duration {
+	if l.fixed {
+		return LongestRetry
+	}
+	return max(l.asking.deep, holdOffFrom)
+}
+
+// patience is for an HTLC that joins the line now. If its payer was not told to ask, it must outlast the longest line.
+func (l *limiter) patience() time.Duration {
+	if l.asking.on && !l.atOnset() {
+		return LongestWait
+	}
+	return longestLine + LongestWait
+}

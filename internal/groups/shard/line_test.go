@@ -1,0 +1,73 @@
+package shard_test
+
+import (
+	"testing"
+	"time"
+
+	"harborlane.example/spliced/internal/bolt/lnwire"
+	"harborlane.example/spliced/internal/groups/shard/admission"
+	"harborlane.example/spliced/internal/lab/rig"
+)
+
+// newHubWithALine has room for two payments in flight, and tells nobody to ask.
+func newHubWithALine(t *testing.T) overloadedHub {
+	w, hub, phones := rig.Star(t, 1, 3, rig.Options{Shards: 1, Admission: admission.FixedLine(2)})
+	return overloadedHub{w, hub, phones[0], phones[1], phones[2]}
+}
+
+func TestPaymentsWaitInLineInOrderAndNobodyIsRefused(t *testing.T) {
+	h := newHubWithALine(t)
+	payers := []*rig.End{h.phone}
+	for _, name := range []string{"a", "b", "c", "d", "e", "f", "g", "h", "i", "j", "k", "l", "m"} {
+		payers = append(payers, h.join(name, rig.Options{}))
+	}
+	h.fill()
+	var held []*rig.Payment
+	for _, payer := range payers {
+		held = append(held, payer.Hold(h.payee, 1000))
+		h.Advance(10 * time.Millisecond)
+	}
+	rig.Equal(h.World, "forwards while it is full", sentHTLCs(h.payee.Far), 2)
+	h.Advance(admission.LongestWait)
+	read := func(payer *rig.End) bool { return len(rig.Sent[*lnwire.RevokeAndAck](payer.Far.Out)) > 0 }
+	h.Must(read(payers[0]) && !read(payers[len(payers)-1]), "the first is read first")
+	for _, p := range held {
+		h.Advance(300 * time.Millisecond)
+		p.Settle()
+		p.Succeeds()
+	}
+	rig.Equal(h.World, "notices", len(rig.Sent[*lnwire.Overload](h.phone.Far.Out)), 0)
+}
+
+func TestAPaymentBehindOneThatHasHadItsTurnDoesNotHoldItUp(t *testing.T) {
+	h := newHubWithALine(t)
+	other := h.join("other", rig.Options{})
+	free := h.fill()
+	first := h.phone.Pay(h.payee, 1000)
+	h.Advance(50 * time.Millisecond)
+	other.Hold(h.payee, 1000)
+	next := h.phone.Pay(h.payee, 1000) // It leaves ahead of the revocation that the first needs.
+	h.Advance(300 * time.Millisecond)
+	free()
+	h.Advance(100 * time.Millisecond)
+	h.Must(first.Answer != nil && next.Answer != nil, "both have ended")
+	first.Succeeds()
+	next.Succeeds()
+}
+
+func TestAPayerCannotSkipTheLineWithMoreThanItsShare(t *testing.T) {
+	h := newHubWithALine(t)
+	free := h.fill()
+	h.phone.Hold(h.payee, 1000)
+	h.Advance(50 * time.Millisecond)
+	for range 20 {
+		h.phone.Hold(h.payee, 1000)
+	}
+	modest := h.join("modest", rig.Options{}).Pay(h.payee, 1000)
+	h.Advance(50 * time.Millisecond)
+	free()
+	free()
+	h.Advance(200 * time.Millisecond)
+	modest.Succeeds()
+	h.Must(len(rig.Sent[*lnwire.UpdateFailHTLC](h.phone.Far.Out)) == 0, "its flood waits, and is not failed")
+}
