@@ -84,6 +84,8 @@ func (d door) Relist() {
 	d.reviewHeirs()
 }
 
+func (d door) Wait() time.Duration { return d.admission.Wait(time.Now()) }
+
 func (d door) Relocate() { d.peers.Relocate() }
 
 func (d door) Connections() (open, most int) { return d.peers.Sockets() }

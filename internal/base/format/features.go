@@ -29,6 +29,12 @@ const (
 	AllowedRows Feature = 10
 )
 
+// Balancing.
+const (
+	// QueueWaits has a machine's report say how long its events are queued.
+	QueueWaits Feature = 10
+)
+
 // The vault. A wallet that has one runs on one machine, and so always at Newest.
 const (
 	// CheckedPasses stores which entries of a wallet's vault come from reads that are known to have succeeded.

@@ -49,6 +49,7 @@ type relocations struct{ atomic.Int32 }
 
 func (*relocations) Bypassed() bool                { return false }
 func (*relocations) KeptOut(time.Duration) bool    { return false }
+func (*relocations) Wait() time.Duration           { return 0 }
 func (*relocations) Connections() (open, most int) { return 0, 0 }
 func (*relocations) Relist()                       {}
 func (*relocations) Bulletin() []byte              { return nil }

@@ -106,6 +106,8 @@ type Door interface {
 	Bypassed() bool
 	// KeptOut reports whether a full network has kept callers out so lately.
 	KeptOut(within time.Duration) bool
+	// Wait returns how long the shards' events have lately been queued, or zero if there were none.
+	Wait() time.Duration
 	// Map returns the newest map of slots among the groups that lead here, or nil if none does.
 	Map() *slot.Map
 	// Bulletin returns whatever else the node has to tell its other machines.
@@ -144,7 +146,7 @@ func (h *Host) conditions(machines int) []balance.Condition {
 	for machine := range all {
 		health := h.health(machine)
 		all[machine].Verdict, all[machine].Loading = health.Verdict, health.Vitals.Loading
-		all[machine].Busy, all[machine].Use = health.Vitals.Busy, health.Vitals.Use
+		all[machine].Busy, all[machine].Use, all[machine].Wait = health.Vitals.Busy, health.Vitals.Use, health.Vitals.Wait
 		all[machine].Awaited = int(h.gossip.awaited.Load())
 		if machine == h.cfg.Self {
 			all[machine].Crowd = h.crowd()

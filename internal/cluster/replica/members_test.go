@@ -247,6 +247,8 @@ func (*crowded) Bypassed() bool                  { return false }
 func (*crowded) KeptOut(time.Duration) bool      { return false }
 func (d *crowded) Connections() (open, most int) { return int(d.open.Load()), 100 }
 
+func (*crowded) Wait() time.Duration { return 0 }
+
 func (*crowded) Relist() {}
 
 func (*crowded) Relocate()        {}

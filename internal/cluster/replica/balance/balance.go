@@ -6,6 +6,7 @@ package balance
 
 import (
 	"slices"
+	"time"
 
 	"harborlane.example/spliced/internal/cluster/replica/core"
 )
@@ -46,8 +47,9 @@ func (c Crowd) Full() bool { return c.Most > 0 && c.Open >= c.Most-c.Most/100 }
 type Condition struct {
 	Crowd
 	Verdict
-	// Busy, Use and Loading are as in its Vitals.
+	// Busy, Use, Wait and Loading are as in its Vitals.
 	Busy, Use float64
+	Wait      time.Duration
 	Loading   bool
 	// Shaken is the adviser's own finding, that the machine's peers have just lost their links.
 	Shaken bool
@@ -59,6 +61,8 @@ type Condition struct {
 
 // HasRoom reports whether the machine could take more work.
 func (c Condition) HasRoom() bool { return c.Slow == "" && !c.loaded() }
+
+func (c Condition) queued() bool { return c.Wait > queuedWait }
 
 // loaded asks both figures, because Busy includes the time for which Steps give way to other work. A zero Use is unknown.
 func (c Condition) loaded() bool { return c.Busy >= roomyBusy && (c.Use == 0 || c.Use >= roomyUse) }

@@ -26,6 +26,8 @@ type Vitals struct {
 	Backlog time.Duration `cbor:"8,keyasint,omitzero"`
 	// Use is the part of its cores that the process used.
 	Use float64 `cbor:"9,keyasint,omitzero"`
+	// Wait is how long the events of its shards were queued, on average.
+	Wait time.Duration `cbor:"10,keyasint,omitzero"`
 }
 
 // Congestion is the Backlog that at least two machines have, beyond their wait for a processor.
@@ -123,12 +125,16 @@ func each[T any](all []Vitals, of func(Vitals) T) []T {
 	return values
 }
 
-// usualOf returns figures that over half of the machines do not exceed. So if most are slow, none is.
+// usualOf returns figures that over half of the machines do not exceed. So if most are slow, none is. The Wait is one
+// that half do not exceed, since those can take work, and Loading says that any is.
 func usualOf(others []Vitals) Vitals {
 	return Vitals{
 		Lateness:  highMedian(each(others, func(v Vitals) time.Duration { return v.Lateness })),
 		EventCost: highMedian(each(others, func(v Vitals) time.Duration { return v.EventCost })),
 		Busy:      highMedian(each(others, func(v Vitals) float64 { return v.Busy })),
+		Use:       highMedian(each(others, func(v Vitals) float64 { return v.Use })),
+		Loading:   slices.ContainsFunc(others, func(v Vitals) bool { return v.Loading }),
+		Wait:      LowMedian(each(others, func(v Vitals) time.Duration { return v.Wait })),
 		Flush:     highMedian(each(others, func(v Vitals) time.Duration { return max(v.Flush, v.Flushing) })),
 		RoundTrip: highMedian(each(others, func(v Vitals) time.Duration { return v.RoundTrip })),
 	}
