@@ -57,17 +57,20 @@ func TestAPaymentBehindOneThatHasHadItsTurnDoesNotHoldItUp(t *testing.T) {
 
 func TestAPayerCannotSkipTheLineWithMoreThanItsShare(t *testing.T) {
 	h := newHubWithALine(t)
+	other := h.join("other", rig.Options{})
 	free := h.fill()
 	h.phone.Hold(h.payee, 1000)
 	h.Advance(50 * time.Millisecond)
 	for range 20 {
 		h.phone.Hold(h.payee, 1000)
 	}
-	modest := h.join("modest", rig.Options{}).Pay(h.payee, 1000)
+	modest := other.Pay(h.payee, 1000)
 	h.Advance(50 * time.Millisecond)
 	free()
 	free()
 	h.Advance(200 * time.Millisecond)
+	rig.Equal(h.World, "its signatures that have been read", len(rig.Sent[*lnwire.RevokeAndAck](h.phone.Far.Out)), 1)
+	h.Advance(admission.CountsFor)
 	modest.Succeeds()
 	h.Must(len(rig.Sent[*lnwire.UpdateFailHTLC](h.phone.Far.Out)) == 0, "its flood waits, and is not failed")
 }

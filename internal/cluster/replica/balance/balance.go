@@ -148,6 +148,11 @@ func (p *planner) plan(standings []Standing, groups []core.Status, conditions []
 			p.spare(from)
 		}
 	}
+	for _, from := range p.byLeads() {
+		for i := 0; i < (reliefs-1)*p.batch && !congested && p.machines[from].short(); i++ {
+			p.shedLead(from)
+		}
+	}
 	for range p.batch {
 		for _, from := range p.byLeads() {
 			if m := p.machines[from]; !congested || m.Standing != Ready || m.Full() {

@@ -10,16 +10,16 @@ const (
 	queuedWait, fullWait, roomyWait = 60 * time.Millisecond, 35 * time.Millisecond, 20 * time.Millisecond
 	// One that has a queue and yet uses under deniedRatio times what the others do of their cores is being denied its own.
 	// After deniedRounds of that, it takes deniedGain times the difference as its handicap, up to mostStep. The gain
-	// is for the work of following, which it cannot give away.
+	// is for the work of following, which it cannot give away. If the queue still grows, it takes half as much again.
 	deniedRatio  = 0.9
-	deniedRounds = 3
+	deniedRounds = 2
 	deniedGain   = 1.3
 	mostStep     = 40
 	// Any other queue may be a burst, such as a collection, which is over before a lead has moved. It earns leastStep after queuedRounds.
 	queuedRounds = 5 * second
 	leastStep    = 10
 	// A step has shown its effect after stepRounds.
-	stepRounds = 4 * second
+	stepRounds = 3 * second
 	// A machine whose events wait under easyWait needs only one part in easyShare of its patience.
 	easyWait  = 10 * time.Millisecond
 	easyShare = 10
@@ -73,12 +73,18 @@ func (s *shortfall) observe(mine, usual Vitals) {
 	switch {
 	case s.resting > 0:
 	case s.denied >= deniedRounds && s.handicap == 0:
-		s.raise(min(int(100*deniedGain*(1-s.shares/float64(s.denied))), mostStep), mine)
-	case s.denied >= deniedRounds && mine.Wait > s.wait || s.queued >= queuedRounds:
+		s.raise(s.deniedStep(), mine)
+	case s.denied >= deniedRounds && mine.Wait > s.wait && !s.trying:
+		s.raise(max(s.deniedStep()/2, leastStep), mine)
+	case s.denied >= deniedRounds && s.trying || s.queued >= queuedRounds:
 		s.raise(leastStep, mine)
 	case s.handicap > 0 && mine.Wait < fullWait && max(s.clear, easyShare*s.easy) >= s.patience.rounds:
 		s.lower(leastStep)
 	}
+}
+
+func (s *shortfall) deniedStep() int {
+	return min(int(100*deniedGain*(1-s.shares/float64(s.denied))), mostStep)
 }
 
 func (s *shortfall) raise(step int, mine Vitals) {
@@ -90,5 +96,5 @@ func (s *shortfall) raise(step int, mine Vitals) {
 }
 
 func (s *shortfall) lower(step int) {
-	s.handicap, s.trying, s.wait, s.resting = max(s.handicap-step, 0), true, 0, stepRounds
+	s.handicap, s.trying, s.resting = max(s.handicap-step, 0), true, stepRounds
 }

@@ -163,6 +163,8 @@ func TestNoLeadGoesToAMachineThatHasAQueueItself(t *testing.T) {
 	c := newCluster(t, 3, 49)
 	short := balance.Condition{Verdict: balance.Verdict{Handicap: 30}, Wait: 150 * time.Millisecond}
 	wishes := new(balance.Placement).Plan(c.standings, c.groups, short, balance.Condition{Wait: 100 * time.Millisecond}, balance.Condition{})
-	require.Len(t, wishes, 1)
-	require.Equal(t, 2, wishes[0].To)
+	require.NotEmpty(t, wishes)
+	for _, w := range wishes {
+		require.Equal(t, 2, w.To)
+	}
 }
