@@ -20,6 +20,10 @@ const (
 	calmTime   = time.Second
 	// Those that were refused then come back within returnTime, and are no surge.
 	returnTime = 2 * time.Second
+	// In a storm of reconnections a machine carries little, and soon afterwards it has room for all. So payers are then sent away for
+	// stormRetry at most. It counts as one if the machine carries under half of what it has lately, or needed a limit
+	// as soon as it started, for up to longestStorm.
+	stormRetry, longestStorm = 3 * time.Second, 30 * time.Second
 )
 
 // asking says whether payers are told to ask, which they are only while there is a limit.
@@ -29,6 +33,8 @@ type asking struct {
 	age, deep time.Duration
 	// calm is for how long a line would have done. While nobody asks, surge is for how long one has not.
 	calm, surge time.Duration
+	// storm says that other work is the likely cause.
+	storm bool
 }
 
 func (l *limiter) setAsking(on bool) {
@@ -70,11 +76,13 @@ func (l *limiter) reviewAsking(length time.Duration) {
 	default:
 		a.calm += length
 	}
+	if a.storm = l.cold && l.worked < longestStorm || l.window.throughput < most/2; a.storm {
+		a.deep = min(a.deep, stormRetry)
+	}
 	l.setAsking(l.active && a.calm < calmTime)
 }
 
-// longestRetry sends no payer away for longer than the overload has lasted. It may end as soon, and what a machine
-// carries in a storm of reconnections says little of what it will afterwards.
+// longestRetry sends no payer away for longer than the overload has lasted. It may end as soon.
 func (l *limiter) longestRetry() time.Duration {
 	if l.fixed {
 		return LongestRetry

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
 )
 
 // fullCapacity is what the model carries in the fullest batches that a limit allows.
@@ -43,14 +44,14 @@ func TestABurstNearCapacityIsSoonOver(t *testing.T) {
 	}
 }
 
-func TestNobodyIsSentAwayForLongerThanTheOverloadHasLasted(t *testing.T) {
+func TestNobodyIsSentAwayForLongInAStormOfReconnections(t *testing.T) {
 	client := (&Controller{Door: &door{congested: true, keptOut: true}}).Join()
-	for lasted := time.Duration(0); lasted < 8*second; lasted += PollEvery {
+	for lasted := time.Duration(0); lasted < 15*second; lasted += PollEvery {
 		report := Report{InFlight: leastLimit}
-		for range 100 { // Retries after an outage, on a machine that has yet to show what it can carry.
-			report.Requests = append(report.Requests, &Request{Payments: 1, Age: 10 * second})
+		for range 20 { // New payments and retries after an outage, on a machine that has yet to show what it can carry.
+			report.Requests = append(report.Requests, &Request{Payments: 1, Age: 10 * second}, &Request{Payments: 1})
 		}
 		status, _ := client.Exchange(epoch.Add(lasted), report)
-		assert.LessOrEqual(t, status.RetryAfter, max(lasted, second))
+		require.LessOrEqual(t, status.RetryAfter, stormRetry)
 	}
 }

@@ -222,6 +222,7 @@ func (c *Controller) decide(now time.Time) {
 	if !c.limiter.asking.on {
 		c.queue.backlog = 0
 	}
+	c.queue.inOrder = c.limiter.asking.storm
 	if c.queue.empty() {
 		return
 	}

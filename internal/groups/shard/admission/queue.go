@@ -62,6 +62,8 @@ type queue struct {
 	popped, asked int
 	// backlog is how long refused payments have lately waited in all.
 	backlog time.Duration
+	// inOrder says that it will clear, however long it is.
+	inOrder bool
 	expired time.Time
 	// unread counts the payments of the requests that are Sent.
 	unread int
@@ -106,7 +108,7 @@ func (q *queue) pop(onset bool) *Request {
 		return r
 	}
 	q.asked++
-	if len(q.first) > 0 && q.backlog > shortBacklog && q.asked%turns != 0 || len(q.retries) == 0 {
+	if len(q.first) > 0 && q.backlog > shortBacklog && !q.inOrder && q.asked%turns != 0 || len(q.retries) == 0 {
 		return heap.Pop(&q.first).(*Request)
 	}
 	r := heap.Pop(&q.retries).(*Request)
