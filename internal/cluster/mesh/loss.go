@@ -15,8 +15,13 @@ const (
 	lossyShare, congestedShare, leastLost = 0.02, 0.06, 1.5
 	// There is one reading in each gaugeEvery at most, and it counts fading times as much as the next.
 	gaugeEvery, fading = 100 * time.Millisecond, 0.9
+	// A reading counts mostLost at most. On a busy link, all that follows one lost packet comes out of order, and all that is in
+	// flight is sent again if the far host stalls. Such a link is not starved, and one that is soon carries little.
+	mostLost = 3
 	// A network that is full stays so for seconds, while a link that it has stalled shows nothing.
 	lossyFor = 10 * time.Second
+	// A loss explains no silence once the link has delivered for healedAfter without another.
+	healedAfter = time.Second
 	// congestedFor is a few of a quiet link's packets.
 	congestedFor = 600 * time.Millisecond
 	// stalledAfter is longer than TCP takes to repeat one packet.
@@ -62,7 +67,7 @@ func (c *counter) advance(now socket.Segments) (news socket.Segments) {
 }
 
 func (l *losses) note(now time.Time, news socket.Segments) {
-	l.carried, l.lost = l.carried*fading+float64(news.Carried), l.lost*fading+float64(news.Lost)
+	l.carried, l.lost = l.carried*fading+float64(news.Carried), l.lost*fading+float64(min(news.Lost, mostLost))
 	if news.Carried > 0 {
 		l.moved = now
 	}
@@ -77,14 +82,20 @@ func (l *losses) note(now time.Time, news socket.Segments) {
 	}
 }
 
+// lossiness is what a link has lately shown. Losing says that it has not healed since.
+type lossiness struct{ lossy, losing, congested bool }
+
 // judge takes a stall that follows a loss for more of it. The fuller a network is, the less gets through to be counted.
-func (l *losses) judge(now time.Time) (lossy, congested bool) {
-	lossy = now.Sub(l.lossy) < lossyFor
-	return lossy, now.Sub(l.congested) < congestedFor || lossy && now.Sub(l.moved) >= stalledAfter
+func (l *losses) judge(now time.Time) lossiness {
+	lossy := now.Sub(l.lossy) < lossyFor
+	return lossiness{
+		lossy: lossy, losing: lossy && l.moved.Sub(l.lossy) < healedAfter,
+		congested: now.Sub(l.congested) < congestedFor || lossy && now.Sub(l.moved) >= stalledAfter,
+	}
 }
 
 // loss takes a reading if one is due.
-func (l *link) loss() (lossy, congested bool) {
+func (l *link) loss() lossiness {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	g, now := &l.gauge, time.Now()
@@ -93,20 +104,20 @@ func (l *link) loss() (lossy, congested bool) {
 		g.outLosses.note(now, g.out.take())
 		g.inLosses.note(now, g.in.take())
 	}
-	outLossy, outCongested := g.outLosses.judge(now)
-	inLossy, inCongested := g.inLosses.judge(now)
-	return outLossy || inLossy, outCongested || inCongested
+	out, in := g.outLosses.judge(now), g.inLosses.judge(now)
+	return lossiness{out.lossy || in.lossy, out.losing || in.losing, out.congested || in.congested}
 }
 
-// Lossy reports whether packets to or from a machine have lately been lost. Its silence is then more likely TCP's than its own.
-func (m *Mesh) Lossy(machine int) bool {
-	lossy, _ := m.link(machine).loss()
-	return lossy
+// Lossy reports whether a machine's silence is more likely TCP's than its own, since packets to or from it are being lost. While a
+// crowd is let in, loss comes and goes, and any of the last seconds counts.
+func (m *Mesh) Lossy(machine int, crowd bool) bool {
+	l := m.link(machine).loss()
+	return l.losing || crowd && l.lossy
 }
 
 // patience is how long a connection may be silent before it is given up. Under loss, a new one is harder to make than this is to keep.
 func (l *link) patience() time.Duration {
-	if lossy, _ := l.loss(); lossy {
+	if l.loss().lossy {
 		return lossyFor
 	}
 	return patience
@@ -115,7 +126,7 @@ func (l *link) patience() time.Duration {
 // Congested reports whether this machine's own network is full. It then shows on every link that is up, and another machine's only on one.
 func (m *Mesh) Congested() (all bool) {
 	for l := range m.allLinks {
-		_, congested := l.loss()
+		congested := l.loss().congested
 		if !congested && l.isUp() {
 			return false
 		}

@@ -26,7 +26,9 @@ func losing(lost ...int) *Mesh {
 		l.up = n >= 0
 		l.gauge.read = later
 		l.gauge.outLosses.note(later, socket.Segments{Carried: 100_000})
-		l.gauge.inLosses.note(later, socket.Segments{Carried: 1000, Lost: uint32(max(n, 0))})
+		for range max(n, 0) {
+			l.gauge.inLosses.note(later, socket.Segments{Carried: uint32(1000 / n), Lost: 1})
+		}
 	}
 	return m
 }
@@ -39,8 +41,8 @@ func TestAMachineIsCongestedOnlyIfAllItsLinksLoseMuch(t *testing.T) {
 	require.False(t, losing(-1, -1).Congested())
 
 	m := losing(30, 10)
-	require.True(t, m.Lossy(1))
-	require.False(t, m.Lossy(2))
+	require.True(t, m.Lossy(1, false))
+	require.False(t, m.Lossy(2, true))
 	require.Greater(t, m.link(1).patience(), m.link(2).patience())
 }
 
@@ -57,11 +59,32 @@ func TestAStallIsCongestionOnlyAfterALoss(t *testing.T) {
 		l.note(now, socket.Segments{Carried: 9, Lost: lost})
 		now = now.Add(3 * time.Second)
 		l.note(now, socket.Segments{})
-		_, congested := l.judge(now)
-		require.Equal(t, want, congested)
+		require.Equal(t, want, l.judge(now).congested)
 
 		l.note(now, socket.Segments{Carried: 9})
-		_, congested = l.judge(now)
-		require.False(t, congested)
+		require.False(t, l.judge(now).congested)
 	}
+}
+
+func TestABurstThatABusyLinkRepairsIsNoLoss(t *testing.T) {
+	var l losses
+	now := time.Now()
+	for i := range 20 {
+		news := socket.Segments{Carried: 100}
+		if i%10 == 9 {
+			news.Lost = 90
+		}
+		now = now.Add(gaugeEvery)
+		l.note(now, news)
+		require.Zero(t, l.judge(now))
+	}
+}
+
+func TestALossThatHasHealedExplainsASilenceOnlyInACrowd(t *testing.T) {
+	m := losing(100)
+	require.True(t, m.Lossy(1, false))
+	in := &m.link(1).gauge.inLosses
+	in.note(in.moved.Add(healedAfter), socket.Segments{Carried: 10})
+	require.False(t, m.Lossy(1, false), "the machine has died")
+	require.True(t, m.Lossy(1, true))
 }

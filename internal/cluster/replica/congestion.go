@@ -25,5 +25,10 @@ func (h *Host) crowded() bool {
 	return door != nil && (*door).KeptOut(crowdedFor)
 }
 
+// lossy reports whether lost packets may explain a machine's silence. One that is crowded says that it is loading.
+func (h *Host) lossy(machine int) bool {
+	return h.mesh.Lossy(machine, h.crowded() || h.heard(machine).Health.Vitals.Loading)
+}
+
 // Congested reports whether this machine's network is full.
 func (h *Host) Congested() bool { return h.mesh != nil && h.mesh.Congested() }

@@ -89,7 +89,7 @@ func (h *Host) keepPulse() {
 		judge.beat(max(sinceLast-beatEvery, socket.Lag()))
 		var silent map[int]int
 		for _, machine := range mates {
-			if now := h.mesh.Lossy(machine); now != lossy[machine] {
+			if now := h.lossy(machine); now != lossy[machine] {
 				lossy[machine] = now
 				h.tellCores(func(c *core.Core) { c.SetLossy(machine, now) })
 			}

@@ -14,8 +14,10 @@ import (
 // journal/a-full-network.md has the reasons for these figures.
 const (
 	throttleEvery = 200 * time.Millisecond
-	// leastCeiling is in handshakes a second.
-	leastCeiling = 200
+	// leastCeiling is in handshakes a second. Nor is the ceiling cut below usualRoom times their mean over usualMemory. The network has
+	// carried that mean beside all the payments, and with less the usual callers would themselves become a crowd.
+	leastCeiling           = 200
+	usualRoom, usualMemory = 2, time.Minute
 	// The ceiling is cut by ceilingCut once in cutEvery, which is about how long a call takes to bring all its packets. It rises by
 	// ceilingRise in each throttleEvery, to ceilingRoom times what is used, and is lifted once it has not mattered for liftAfter.
 	ceilingCut, ceilingRise, ceilingRoom = 0.6, 1.04, 1.5
@@ -40,6 +42,7 @@ type throttle struct {
 	// The rest belong to the goroutine that revises.
 	share float64
 	pace  float64 // handshakes a second, lately
+	usual float64 // and while there was no ceiling
 	// cut is when the ceiling was last cut, and needed when the network was last full or a crowd was waiting.
 	cut, needed time.Time
 }
@@ -70,6 +73,9 @@ func (t *throttle) admit(stop <-chan struct{}) bool {
 func (t *throttle) revise(now time.Time, age time.Duration, inLine int, congested bool) {
 	calls := float64(t.calls.Swap(0)) / age.Seconds()
 	t.pace += (float64(t.handshakes.Swap(0))/age.Seconds() - t.pace) / 3
+	if !t.active() && !congested {
+		t.usual += (t.pace - t.usual) * min(float64(age)/float64(usualMemory), 1)
+	}
 	if congested || t.share < 1 {
 		t.needed = now
 	}
@@ -81,7 +87,7 @@ func (t *throttle) revise(now time.Time, age time.Duration, inLine int, congeste
 	case !congested:
 		ceiling = min(ceiling*ceilingRise, max(ceiling, t.pace*ceilingRoom))
 	case now.Sub(t.cut) >= cutEvery:
-		t.cut, ceiling = now, max(min(ceiling, t.pace)*ceilingCut, leastCeiling)
+		t.cut, ceiling = now, max(min(ceiling, t.pace)*ceilingCut, leastCeiling, usualRoom*t.usual)
 	}
 	t.ceiling.SetLimitAt(now, rate.Limit(ceiling))
 	// The whole ceiling is wanted until the line is half as long as it may be.

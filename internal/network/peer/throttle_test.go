@@ -67,6 +67,21 @@ func TestAFewCallersAreNotKeptOutOfAFullNetwork(t *testing.T) {
 	require.Nil(t, door.thinned.Load())
 }
 
+func TestTheUsualCallersOfALargeHubAreNotKeptOutOfAFullNetwork(t *testing.T) {
+	door, now := newThrottle(), time.Now()
+	for age := time.Duration(0); age < 3*time.Minute; age += throttleEvery {
+		full, calls := age > 2*time.Minute, int64(100)
+		if full {
+			calls = 150 // Another machine has died.
+		}
+		door.calls.Add(calls)
+		door.handshakes.Add(calls)
+		door.revise(now.Add(age), throttleEvery, 0, full)
+	}
+	require.True(t, door.active())
+	require.Nil(t, door.thinned.Load())
+}
+
 func TestAFullNetworkHasTheDoorIgnoreACrowdAndThenOpenAgain(t *testing.T) {
 	var full atomic.Bool
 	full.Store(true)
