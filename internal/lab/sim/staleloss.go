@@ -6,6 +6,7 @@ import (
 	"github.com/btcsuite/btcd/wire/v2"
 
 	"harborlane.example/spliced/internal/base/ln"
+	"harborlane.example/spliced/internal/chain"
 	"harborlane.example/spliced/internal/money/ledger"
 )
 
@@ -79,6 +80,9 @@ func (w *world) checkStaleLosses() {
 	if hub.staleSince == 0 || hub.liar || hub.thief {
 		return
 	}
+	// A close books its losses when its last sweep is final, and the script has waited only for that to be mined.
+	final := w.chain.Tip().Height + chain.FinalDepth
+	w.until(time.Minute, func() bool { return w.chain.Tip().Height >= final })
 	booked, possible := hub.bookedLosses(), map[string]ln.Msat{}
 	summary := hub.export(func(e *ledger.Entry) error {
 		possible[e.Reference] += e.PossibleLoss
