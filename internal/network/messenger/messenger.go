@@ -83,6 +83,8 @@ type Messenger struct {
 	lookups chan *onion.PeeledMessage
 	// waiting has those for Post and Answer.
 	waiting chan *onion.PeeledMessage
+	// serving starts their servers, which most nodes never need.
+	serving sync.Once
 
 	forwarded, received, limited, invalid, undeliverable atomic.Uint64
 
@@ -114,9 +116,6 @@ func Start(cfg Config) *Messenger {
 	}
 	m.ctx, m.stop = context.WithCancel(context.Background())
 	m.running.Go(m.run)
-	for range servers {
-		m.running.Go(m.runServer)
-	}
 	if cfg.Forwards {
 		m.running.Go(m.lookUpAliases)
 	}

@@ -24,6 +24,11 @@ const (
 
 // serve drops a message if too many wait.
 func (m *Messenger) serve(peeled *onion.PeeledMessage) {
+	m.serving.Do(func() {
+		for range servers {
+			m.running.Go(m.runServer)
+		}
+	})
 	if !offer(m.waiting, peeled) {
 		m.limited.Add(1)
 	}
