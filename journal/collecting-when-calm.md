@@ -20,7 +20,7 @@ Channels have 870,000 of those, but three quarters of theirs point into the chan
 
 ## What we did
 
-`gctuner` now begins collections itself. The heap's goal slides from the usual doubling, when the process uses up to 80% of its threads, to a ceiling at 90%. So the fuller the heap, the less calm a moment need be,
+`gctuner` now begins collections itself. The heap's goal slides from the usual doubling, when the process uses up to 76% of its threads, to a ceiling at 86%. So the fuller the heap, the less calm a moment need be,
 and a rush begins with most of its room. A sleep that overruns counts as being short, since CPU that the host withholds looks idle otherwise.
 The runtime's own goal lies beyond the ceiling, as a backstop. That also removes the assists, which the runtime asks for only near its goal.
 

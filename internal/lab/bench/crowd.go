@@ -16,6 +16,7 @@ import (
 	"harborlane.example/spliced/internal/lab/peers"
 	"harborlane.example/spliced/internal/lab/proc"
 	"harborlane.example/spliced/internal/lab/record"
+	"harborlane.example/spliced/internal/sys/gctuner"
 )
 
 const (
@@ -55,16 +56,26 @@ func newCrowd(b *Bench, index int) *crowd {
 			Threads: ceilDiv(len(b.peerCPUs), shared), Headroom: int64(len(b.peerCPUs)) * peerHeadroom / int64(shared),
 		}})
 	}
-	for i, turn := 0, 0; i < own; i++ {
+	var sharing []int
+	for i := range own {
 		// The lone peers are evenly spaced, so they are phones and merchants in proportion.
 		peer := index + i*b.PeerHosts
 		if (i+1)*lone/own > i*lone/own {
 			c.holders[peer] = &hand{name: fmt.Sprint("peer-", peer), spec: proc.Spec{Threads: 1}, lone: true}
 			c.hands = append(c.hands, c.holders[peer])
 		} else {
-			c.holders[peer], turn = c.hands[turn%shared], turn+1
+			sharing = append(sharing, peer)
 		}
-		c.holders[peer].peers = append(c.holders[peer].peers, peer)
+	}
+	// A few merchants have much of the traffic. So the busiest are dealt first, to the processes and back again.
+	for i, peer := range b.Plan.ByTraffic(sharing) {
+		turn := i % (2 * shared)
+		c.holders[peer] = c.hands[min(turn, 2*shared-1-turn)]
+	}
+	for peer, h := range c.holders {
+		if h != nil {
+			h.peers = append(h.peers, peer)
+		}
 	}
 	return c
 }
@@ -120,7 +131,7 @@ func (c *crowd) takeStock(ctx context.Context, m milestone) (s stock, err error)
 	}
 	switch m.Stage {
 	case started:
-		err = c.startPeers(ctx)
+		err = cmp.Or(c.warmMemory(), c.startPeers(ctx))
 	case funded:
 		err = c.locateHub(ctx)
 	case opening:
@@ -148,6 +159,16 @@ func (c *crowd) takeStock(ctx context.Context, m milestone) (s stock, err error)
 		_, err = askAll(ctx, c.hands, peers.Leave, proc.None{})
 	}
 	return s, err
+}
+
+// warmMemory has the host back about as much memory as the run will use, for heaps and for the cache of files.
+func (c *crowd) warmMemory() error {
+	const perPeer, perPayment, least = 400 << 10, 32 << 10, 1 << 30
+	bytes := min((int64(c.online)*perPeer+int64(c.Plan.Count)*perPayment)/int64(c.PeerHosts), gctuner.Spare()/2)
+	if bytes < least {
+		return nil
+	}
+	return proc.Warm(bytes)
 }
 
 func (c *crowd) startPeers(ctx context.Context) error {

@@ -50,7 +50,7 @@ func (s polled) Next(after chain.Cursor, deliver func(*chain.Block)) {
 		return
 	}
 	s.Source.Next(after, func(b *chain.Block) {
-		wan.After(blockSpread*time.Duration(p.tenant)/time.Duration(len(p.plan.Peers)), func() { deliver(b) })
+		wan.After(blockSpread*time.Duration(p.place)/time.Duration(len(p.plan.Peers)), func() { deliver(b) })
 	})
 }
 

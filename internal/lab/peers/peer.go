@@ -28,7 +28,8 @@ const (
 type peer struct {
 	*process
 	*workload.Peer
-	number, tenant int
+	// place is its rank by number in its process, or else its tenant.
+	number, tenant, place int
 	// power is held while a transient phone's node is started or stopped. running is nil while there is none.
 	power   sync.Mutex
 	running atomic.Pointer[instance]
@@ -63,7 +64,7 @@ type peer struct {
 
 func newPeer(p *process, number, tenant int) *peer {
 	return &peer{
-		process: p, Peer: p.plan.Peers[number], number: number, tenant: tenant, poked: bell.New(),
+		process: p, Peer: p.plan.Peers[number], number: number, tenant: tenant, place: tenant, poked: bell.New(),
 		due: map[int]*workload.Payment{}, invoices: map[ln.Hash]*invoice{}, conns: map[*wan.Conn]time.Duration{},
 		heard: map[ln.ChannelID]*transcript{},
 	}

@@ -181,6 +181,9 @@ const (
 const (
 	phoneCache, mostCache     = 8 << 20, 512 << 20
 	phoneSegment, mostSegment = 16 << 20, 128 << 20
+	// Thousands keep more of their rows in memory, since no phone shares its checkpoint with a merchant's payments.
+	crowdRows, mostRows = 64 << 10, 512 << 20
+	crowdSegmentLife    = 10 * time.Minute
 )
 
 // lonePoll is how often a peer with a chain client to itself looks for a block. Thousands may share one chain.
@@ -288,10 +291,14 @@ func (p *process) start(ctx context.Context, cfg Config) (proc.None, error) {
 	}
 	p.miners = simchain.NewControl(cfg.Chain.URL, cfg.Chain.User, cfg.Chain.Password)
 	shared := int64(len(p.plan.Peers))
-	host, err := openHost(replica.Config{
+	hosting := replica.Config{
 		Dir: cfg.Dir, FS: vfs.Default, CacheBytes: min(shared*phoneCache, mostCache), SegmentBytes: min(shared*phoneSegment, mostSegment), Log: log,
 		NoReceipts: shared > 1,
-	})
+	}
+	if rows := min(shared*crowdRows, mostRows); rows > hosting.SegmentBytes {
+		hosting.SegmentBytes, hosting.LongSegmentBytes, hosting.SegmentLife = rows, 3*rows, crowdSegmentLife
+	}
+	host, err := openHost(hosting)
 	if err != nil {
 		return proc.None{}, err
 	}
@@ -306,13 +313,16 @@ func (p *process) start(ctx context.Context, cfg Config) (proc.None, error) {
 		c.Host, c.Tenant, c.Chain, c.ChainIndex, c.Log = host, uint32(tenant), blocks, index, log
 		return c
 	}
-	// The Host deals tenants to its workers in turn, so their numbers must have no stride.
-	for tenant, n := range slices.Sorted(maps.Keys(p.plan.Peers)) {
+	// The Host deals tenants to its workers in turn, so this order gives each a like share of the payments.
+	for tenant, n := range p.plan.ByTraffic {
 		peer := newPeer(p, n, tenant)
 		p.peers[n] = peer
 		for _, channel := range peer.Channels {
 			p.owners[channel] = peer
 		}
+	}
+	for place, n := range slices.Sorted(maps.Keys(p.plan.Peers)) {
+		p.peers[n].place = place
 	}
 	for i := range p.plan.Waves {
 		for _, m := range p.plan.Waves[i].Members {

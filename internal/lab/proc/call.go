@@ -117,7 +117,7 @@ func Serve(register func(*Server)) error {
 	register(s)
 	handleProfiles(s)
 	room, _ := strconv.ParseInt(os.Getenv(headroomVariable), 10, 64) // Start wrote it
-	gctuner.KeepLavishly(room)
+	gctuner.KeepInCrowd(room)
 	server := rpc.NewServer()
 	if err := server.Register(s); err != nil {
 		return err

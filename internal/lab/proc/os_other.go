@@ -15,4 +15,7 @@ func ChildAttributes() *syscall.SysProcAttr { return nil }
 // Cores lists the CPUs that this process may use.
 func Cores() ([]int, error) { return nil, errNotLinux }
 
+// Warm does nothing here.
+func Warm(int64) error { return errNotLinux }
+
 func pinThread([]int) error { return errNotLinux }

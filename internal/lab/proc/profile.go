@@ -23,6 +23,8 @@ const (
 // TraceLength covers a failover. A busy process writes about 10 MB of trace a second.
 const TraceLength = 5 * time.Second
 
+const lastPayments = 2 * time.Second
+
 func handleProfiles(s *Server) {
 	StartProfile.Handle(s, func(_ context.Context, path string) (None, error) {
 		file, err := os.Create(path)
@@ -48,7 +50,8 @@ func handleProfiles(s *Server) {
 		if err != nil {
 			return None{}, err
 		}
-		// The profile shows the heap as of the last collection.
+		// The profile shows the heap as of the last collection. One that began at once would delay the last payments.
+		time.Sleep(lastPayments)
 		runtime.GC()
 		return None{}, errors.Join(pprof.WriteHeapProfile(file), file.Close())
 	})

@@ -2,6 +2,7 @@ package workload
 
 import (
 	"bufio"
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"io"
@@ -16,6 +17,8 @@ type Part struct {
 	*Workload
 	// Peers is by number.
 	Peers map[int]*Peer
+	// ByTraffic has their numbers, in the order of Schedule.ByTraffic.
+	ByTraffic []int
 	// Waves has every wave, with only these peers' members.
 	Waves []Wave
 	// Newcomers has those whom these peers pay.
@@ -24,7 +27,7 @@ type Part struct {
 
 // Part returns the schedule of the peers with the given numbers.
 func (s *Schedule) Part(peers []int) Part {
-	part := Part{Workload: s.Workload, Peers: map[int]*Peer{}}
+	part := Part{Workload: s.Workload, Peers: map[int]*Peer{}, ByTraffic: s.ByTraffic(peers)}
 	for _, n := range peers {
 		part.Peers[n] = &s.Peers[n]
 	}
@@ -34,6 +37,17 @@ func (s *Schedule) Part(peers []int) Part {
 	}
 	part.Newcomers = slices.DeleteFunc(slices.Clone(s.Newcomers), func(n Newcomer) bool { return part.Peers[s.Channels[n.From].Peer] == nil })
 	return part
+}
+
+// ByTraffic returns some peers' numbers, beginning with those that have the most payments.
+func (s *Schedule) ByTraffic(peers []int) []int {
+	payments := func(peer int) (sum int) {
+		for _, channel := range s.Peers[peer].Channels {
+			sum += s.Channels[channel].payments
+		}
+		return sum
+	}
+	return slices.SortedStableFunc(slices.Values(peers), func(a, b int) int { return cmp.Compare(payments(b), payments(a)) })
 }
 
 // AppendPayment encodes a payment for ReadPayments.

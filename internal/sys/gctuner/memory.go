@@ -2,6 +2,7 @@ package gctuner
 
 import (
 	"io/fs"
+	"os"
 	"path"
 	"slices"
 	"strconv"
@@ -48,6 +49,11 @@ var controllers = []controller{
 	{"", "sys/fs/cgroup", []string{"memory.max", "memory.high"}, "memory.current", "inactive_file"},
 	{"memory", "sys/fs/cgroup/memory", []string{"memory.limit_in_bytes"}, "memory.usage_in_bytes", "total_inactive_file"},
 }
+
+// Spare is the memory that this process could take, in bytes, and leave the host and its cgroups their reserve.
+func Spare() int64 { return max(0, measureMemory().spare) }
+
+func measureMemory() memory { return readMemory(os.DirFS("/")) }
 
 // readMemory takes the root of the file system.
 func readMemory(root fs.FS) memory {

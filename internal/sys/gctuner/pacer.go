@@ -14,7 +14,7 @@ const (
 
 	// A collection takes a quarter of the threads' time while it marks, and leaves a queue wherever less was idle.
 	// So it is put off from a strain of calm, and for as long as it can be from one of short. See journal/collecting-when-calm.md.
-	calm, short = 0.8, 0.9
+	calm, short = 0.76, 0.86
 	// Strain is the process's use of its threads, over about meanOver.
 	meanOver = time.Second
 	// A process that uses this much of its threads' time is busy, however little it allocates.
@@ -46,9 +46,9 @@ const (
 // backstop further on. Otherwise the runtime begins it.
 type pacer struct {
 	most int64
-	// lavish says to act as if CPU were always short.
-	lavish  bool
-	measure func() memory
+	// leastStretch is the share of the way to the ceiling that the heap goes even when it is calm.
+	leastStretch float64
+	measure      func() memory
 
 	// percent is what the runtime must be given.
 	percent int
@@ -79,7 +79,7 @@ func (p *pacer) next(now time.Time, heap Heap, s spell) action {
 		p.percent = want
 	}
 	// The fuller the heap, the less calm the moment need be.
-	goal := usual + int64(float64(ceiling-usual)*min(max((p.strain-calm)/(short-calm), 0), 1))
+	goal := usual + int64(float64(ceiling-usual)*min(max((p.strain-calm)/(short-calm), p.leastStretch), 1))
 	if !oversized(heap, goal) || p.busy() {
 		p.needed = now
 	}
@@ -108,7 +108,7 @@ func (p *pacer) observe(now time.Time, heap Heap, s spell) {
 	}
 	const weight = float64(adjustEvery) / float64(meanOver)
 	strain := min(s.use, 1)
-	if s.late || p.lavish {
+	if s.late {
 		strain = 1
 	}
 	p.use += weight * (s.use - p.use)

@@ -105,10 +105,11 @@ func TestCPUThatTheHostWithholdsIsNotIdle(t *testing.T) {
 	require.Zero(t, h.run(25*time.Second, 50*mib, 0.6))
 }
 
-func TestALavishProcessPutsCollectionsOffWhileCalm(t *testing.T) {
+func TestAProcessInACrowdPutsCollectionsOffWhileCalm(t *testing.T) {
 	h := newHost(64*gib, 1, 600*mib)
-	h.processes[0].lavish = true
-	require.Zero(t, h.run(time.Minute, 20*mib, 0.1))
+	h.processes[0].leastStretch = 0.5
+	require.Zero(t, h.run(45*time.Second, 20*mib, 0.1))
+	require.EqualValues(t, 1, h.run(10*time.Second, 20*mib, 0.1))
 }
 
 func TestSomeFullMomentsDoNotUseUpTheRoomOfARush(t *testing.T) {
