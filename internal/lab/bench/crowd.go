@@ -163,7 +163,7 @@ func (c *crowd) takeStock(ctx context.Context, m milestone) (s stock, err error)
 
 // warmMemory has the host back about as much memory as the run will use, for heaps and for the cache of files.
 func (c *crowd) warmMemory() error {
-	const perPeer, perPayment, least = 400 << 10, 32 << 10, 1 << 30
+	const perPeer, perPayment, least = 300 << 10, 56 << 10, 1 << 30
 	bytes := min((int64(c.online)*perPeer+int64(c.Plan.Count)*perPayment)/int64(c.PeerHosts), gctuner.Spare()/2)
 	if bytes < least {
 		return nil

@@ -11,9 +11,6 @@ import (
 	"harborlane.example/spliced/internal/lab/proc"
 )
 
-// peakShare of the highest rate that the flows offer counts as the peak.
-const peakShare = 0.9
-
 // tabulate fetches the traces from the processes themselves, which all run on the lead's host.
 func (l *lead) tabulate(ctx context.Context) (err error) {
 	if !l.Phases {
@@ -34,14 +31,11 @@ func (l *lead) tabulate(ctx context.Context) (err error) {
 
 // periods divides the measured interval into the peak and the rest.
 func (l *lead) periods() []phases.Period {
-	w, highest := l.file, 0.0
-	for t := w.Warmup; t < w.Duration; t += time.Second {
-		highest = max(highest, w.Rate(t))
-	}
+	w, inPeak := l.file, l.file.Peak()
 	where := func(peak bool) func(phases.Instant) bool {
 		return func(at phases.Instant) bool {
 			t := time.Duration(at - phases.At(l.clock.Zero))
-			return w.Warmup <= t && t < w.Duration && peak == (w.Rate(t) >= peakShare*highest)
+			return w.Warmup <= t && t < w.Duration && peak == inPeak(t)
 		}
 	}
 	return []phases.Period{{Name: "Peak", Has: where(true)}, {Name: "Off peak", Has: where(false)}}

@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"maps"
 	"os"
+	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -422,11 +423,13 @@ func (p *process) notIdle(ctx context.Context, _ proc.None) ([]op.Channel, error
 
 func (p *process) brief(ctx context.Context, channels map[int]*record.Channel) (proc.None, error) {
 	p.channels = channels
+	defer runtime.GC() // The run begins with all its room.
 	return proc.None{}, p.gather(ctx)
 }
 
 func (p *process) begin(_ context.Context, clock record.Clock) (proc.None, error) {
 	p.begun.Store(&clock)
+	p.spawn(p.foreseeRushes)
 	p.watcher.Begin()
 	for _, peer := range p.peers {
 		if peer.startsOffline() {

@@ -19,11 +19,20 @@ const (
 	meanOver = time.Second
 	// A process that uses this much of its threads' time is busy, however little it allocates.
 	busyUse = 0.4
-	// A heap whose collection is put off stays within these multiples of what is live and of its most headroom.
-	heapPerLive, heapPerHeadroom = 4, 4
 	// Memory is measured again after this much allocation, or after spareFor.
 	measureAfter = 8 << 20
 )
+
+// policy says how far a process puts collections off.
+type policy struct {
+	// Its heap stays within these multiples of what is live and of its most headroom.
+	perLive, perHeadroom int64
+	// leastStretch is the share of the way to that ceiling that the heap goes even when it is calm.
+	leastStretch float64
+	// So much of it can get huge pages at once, and the rest is gathered.
+	mostMappedAhead int64
+	collect         func()
+}
 
 // spell is the time between two adjustments.
 type spell struct {
@@ -31,6 +40,8 @@ type spell struct {
 	use float64
 	// late says that the pacer had to wait for a thread. So it does when the host withholds CPU, which use would count as idle.
 	late bool
+	// rush says that the process has been told of one.
+	rush bool
 }
 
 type action int
@@ -46,9 +57,8 @@ const (
 // backstop further on. Otherwise the runtime begins it.
 type pacer struct {
 	most int64
-	// leastStretch is the share of the way to the ceiling that the heap goes even when it is calm.
-	leastStretch float64
-	measure      func() memory
+	policy
+	measure func() memory
 
 	// percent is what the runtime must be given.
 	percent int
@@ -66,8 +76,8 @@ type pacer struct {
 	needed, released time.Time
 }
 
-func newPacer(most int64, now time.Time, heap Heap, measure func() memory) *pacer {
-	return &pacer{most: most, measure: measure, percent: 100, last: heap, needed: now}
+func newPacer(most int64, rules policy, now time.Time, heap Heap, measure func() memory) *pacer {
+	return &pacer{most: most, policy: rules, measure: measure, percent: 100, last: heap, needed: now}
 }
 
 // next is called after each spell, with the heap as it is then.
@@ -108,7 +118,7 @@ func (p *pacer) observe(now time.Time, heap Heap, s spell) {
 	}
 	const weight = float64(adjustEvery) / float64(meanOver)
 	strain := min(s.use, 1)
-	if s.late {
+	if s.late || s.rush {
 		strain = 1
 	}
 	p.use += weight * (s.use - p.use)
@@ -128,7 +138,7 @@ func (p *pacer) bounds(live int64) (usual, ceiling, backstop int64) {
 	}
 	budget := max(2*live, p.memory.budget(p.measured.heap.Held))
 	usual = min(usual, budget)
-	stretch := min(min(heapPerLive*live, heapPerHeadroom*p.most)-usual, (budget-usual)/2)
+	stretch := min(min(p.perLive*live, p.perHeadroom*p.most)-usual, (budget-usual)/2)
 	if stretch < leastSpare {
 		return usual, usual, usual
 	}

@@ -11,10 +11,10 @@ const mib, gib = 1 << 20, 1 << 30
 
 // host is a model of processes that share some memory.
 type host struct {
-	now           time.Time
-	total, others int64
-	processes     []*process
-	withheld      bool
+	now            time.Time
+	total, others  int64
+	processes      []*process
+	withheld, rush bool
 	// peak is the most that was in use.
 	peak int64
 }
@@ -31,7 +31,7 @@ func newHost(total int64, processes int, live int64) *host {
 	h := &host{now: time.Unix(1e9, 0), total: total}
 	for range processes {
 		heap := Heap{Live: live, InUse: live, Held: live, Goal: 2 * live}
-		h.processes = append(h.processes, &process{heap: heap, pacer: newPacer(ForHub(2), h.now, heap, h.memory)})
+		h.processes = append(h.processes, &process{heap: heap, pacer: newPacer(ForHub(2), alone, h.now, heap, h.memory)})
 	}
 	return h
 }
@@ -61,7 +61,7 @@ func (h *host) run(d time.Duration, rate int64, use float64) int64 {
 		}
 		h.peak = max(h.peak, h.used())
 		for _, p := range h.processes {
-			if act := p.next(h.now, p.heap, spell{use, h.withheld}); act != wait {
+			if act := p.next(h.now, p.heap, spell{use, h.withheld, h.rush}); act != wait {
 				p.collect()
 				if act == release {
 					p.heap.Held = p.heap.Live
@@ -105,6 +105,14 @@ func TestCPUThatTheHostWithholdsIsNotIdle(t *testing.T) {
 	require.Zero(t, h.run(25*time.Second, 50*mib, 0.6))
 }
 
+func TestAProcessThatIsToldOfARushCollectsAfterIt(t *testing.T) {
+	h := newHost(64*gib, 1, 600*mib)
+	h.rush = true
+	require.Zero(t, h.run(25*time.Second, 50*mib, 0.5))
+	h.rush = false
+	require.EqualValues(t, 1, h.run(2*time.Second, 50*mib, 0.5))
+}
+
 func TestAProcessInACrowdPutsCollectionsOffWhileCalm(t *testing.T) {
 	h := newHost(64*gib, 1, 600*mib)
 	h.processes[0].leastStretch = 0.5
@@ -122,7 +130,7 @@ func TestSomeFullMomentsDoNotUseUpTheRoomOfARush(t *testing.T) {
 }
 
 func TestALongRushStaysUnderItsCeiling(t *testing.T) {
-	for live, ceiling := range map[int64]int64{300 * mib: 1200 * mib, 700 * mib: heapPerHeadroom * ForHub(2), 3 * gib: 6 * gib} {
+	for live, ceiling := range map[int64]int64{300 * mib: 1200 * mib, 700 * mib: 2 * gib, 3 * gib: 6 * gib} {
 		h := newHost(64*gib, 1, live)
 		h.run(5*time.Minute, 100*mib, 1)
 		require.LessOrEqual(t, h.peak, ceiling)
