@@ -34,7 +34,8 @@ This is brink-1's power cut at two thirds of its size, so that it fits four core
 | With the jitter and the waits between passes | 5,597, 11,243, 12,023 | 68,000 | 55 s, and all but 11 after 50 |
 | With all five | 9,050, 11,939, 12,200 | 67,000 | 45 s |
 
-**All three runs still failed the scene.** Payments stayed refused for 20 s after the cards had room, and the cards then overflowed again in one burst.
+**These runs show only how the crowd gets in.** All three failed the scene's test of goodput, since the peers had one core and fell behind on the chain.
+In each the cards also overflowed again, in one burst, when the hub told all its peers that the overload was over. Two runs in which it never told them had no such burst.
 
 ## What it costs
 
