@@ -20,7 +20,7 @@ type Link interface {
 	// Init returns the peer's init.
 	Init() *lnwire.Init
 	// Send queues messages for one socket write. It never blocks, and has encoded them when it
-	// returns. A peer that leaves too much unread loses the link.
+	// returns. A peer that leaves too much unread loses the link. On a full network a lone overload waits for the next write.
 	Send(...lnwire.Message)
 	// Silence returns how long ago anything last arrived from the peer, pings and pongs included. It may take a system call.
 	Silence() time.Duration

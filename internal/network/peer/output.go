@@ -84,6 +84,10 @@ func (b *batch) recycle() {
 func (s *session) Send(messages ...lnwire.Message) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	if s.m.mayRide(messages) {
+		s.queue(messages...)
+		return
+	}
 	if !s.send(messages...) {
 		return
 	}

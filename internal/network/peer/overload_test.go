@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"harborlane.example/spliced/internal/bolt/lnwire"
 )
 
 func TestACrowdReturnsToItsUsualPingsByDegreesAfterALongOverload(t *testing.T) {
@@ -58,4 +60,23 @@ func TestAPongFromAnOverloadedHubMayBeLostTwiceBeforeThePhoneDialsOthers(t *test
 		require.False(t, doubts(true, time.Second))
 		require.True(t, doubts(true, 2*time.Second))
 	})
+}
+
+func TestOnANetworkThatWasFullWordOfAnOverloadRidesWithTheNextWrite(t *testing.T) {
+	t.Parallel()
+	hub := start(t, hubKey)
+	phone := hub.visit(phoneKey)
+	link := next[Up](hub).Link.(*session)
+	link.Send(&lnwire.Overload{Active: true})
+	require.True(t, hear[*lnwire.Overload](phone).Active)
+
+	hub.throttle.thinned.Store(new(time.Now().Add(time.Hour))) // however slow this host is, that was just now
+	link.Send(&lnwire.Overload{})
+	link.mu.Lock()
+	waits := link.out.next != nil
+	link.mu.Unlock()
+	require.True(t, waits)
+	phone.say(&lnwire.Ping{})
+	require.False(t, hear[*lnwire.Overload](phone).Active)
+	hear[*lnwire.Pong](phone)
 }
