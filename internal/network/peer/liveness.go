@@ -210,8 +210,8 @@ func (s *session) check() {
 		s.ping(now)
 	}
 	if deadline := l.pinged.Add(s.pongLimit()); deadline.After(now) {
+		s.doubtInTime(now) // first, since it usually sets the sooner timer
 		s.checkBy(deadline)
-		s.doubtInTime(now)
 		return
 	}
 	if l.thawed {
