@@ -50,6 +50,10 @@ func (l listener) next() (int, *net.TCPAddr, error) {
 	if t.fd < 0 {
 		return 0, nil, net.ErrClosed
 	}
+	// The kernel makes a socket before it looks for a caller, so an accept that finds none costs ten times as much as asking.
+	if !rawReadable(t.fd) {
+		return 0, nil, unix.EAGAIN
+	}
 	return rawAccept(t.fd)
 }
 
