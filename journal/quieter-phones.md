@@ -37,6 +37,9 @@ This is brink-1's power cut at two thirds of its size, so that it fits four core
 **These runs show only how the crowd gets in.** All three failed the scene's test of goodput, since the peers had one core and fell behind on the chain.
 In each the cards also overflowed again, in one burst, when the hub told all its peers that the overload was over. Two runs in which it never told them had no such burst.
 
+So on a network that has lately been full, the hub's word of an overload or of its end now **rides** with each link's next write, which is usually a pong. That works with phones of 0.6.0 too, and costs a payer one needless question.
+With blocks of ten minutes, which spare the peers' core, the scene passed in 60 s both with and without the riding, but was stopped before the overload ended. One longer run with it took 85 s, after its peers had stalled before the fault, and had no burst in its last 20 s. **So the riding is not shown to cure the relapse on the real programs.**
+
 ## What it costs
 
 An idle phone that has been kept waiting finds a hub that is back up to 12 s later. A wake or a new payment ends that wait. During an overload, and for up to 30 s after a long one, a phone with no signature outstanding leaves a silent machine a second later.
