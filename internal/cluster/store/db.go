@@ -17,6 +17,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/time/rate"
 
 	"harborlane.example/spliced/internal/sys/descriptors"
 )
@@ -42,8 +43,9 @@ type DB struct {
 	checkpointUrgency atomic.Pointer[Urgency]
 	rushed            atomic.Bool
 	// sublevels is how many of pebble's level 0 waited for compaction at the last Sync.
-	sublevels atomic.Int32
-	bytes     atomic.Int64
+	sublevels   atomic.Int32
+	bytes       atomic.Int64
+	levelChecks rate.Sometimes
 }
 
 // Open opens or creates the DB, with a block cache that may grow to cacheBytes.
@@ -72,6 +74,7 @@ const (
 
 func openDB(fs vfs.FS, dir string, cacheBytes int64, mode openMode) (*DB, error) {
 	db := &DB{dir: dir, broken: make(chan struct{}), released: make(chan struct{})}
+	db.levelChecks.Interval = levelCheckEvery
 	db.damage.reported, db.damage.located = map[string]bool{}, map[string]bool{}
 	db.damage.tolerated.Store(mode == tolerant)
 	db.files = &fencedFS{FS: sectorFS{fs}, db: db}
@@ -228,11 +231,16 @@ func (db *DB) writeSized(size int, fill func(*pebble.Batch) error) error {
 // mostSublevels is how far level 0 may get ahead of its compactions.
 const mostSublevels = 64
 
+const levelCheckEvery = 50 * time.Millisecond
+
 // awaitCompaction takes the place of pebble's own stall, which would never end if level 0 had damage. Only writes can end that.
 func (db *DB) awaitCompaction() {
-	for db.Err() == nil && !db.damage.met() && db.pebble.Metrics().Levels[0].Sublevels >= mostSublevels {
-		time.Sleep(50 * time.Millisecond)
-	}
+	// Pebble's metrics cost more than a small group's checkpoint.
+	db.levelChecks.Do(func() {
+		for db.Err() == nil && !db.damage.met() && db.pebble.Metrics().Levels[0].Sublevels >= mostSublevels {
+			time.Sleep(levelCheckEvery)
+		}
+	})
 }
 
 type pebbleLogger struct{ db *DB }
