@@ -12,6 +12,8 @@ type Snapshot struct {
 	rest   []byte // the lowest key that is still to be read
 	// skipsHistory leaves out the penalty history, and skipped says that there was some.
 	skipsHistory, skipped bool
+	// release, if set, lets the group reuse the memory that the cursor reads.
+	release func()
 }
 
 // Snapshot must be closed before the DB is.
@@ -28,8 +30,7 @@ func (s *Snapshot) Skipped() bool { return s.skipped }
 // SnapshotAfter has only the keys beyond those that have been read from an earlier one.
 func (g *Group) SnapshotAfter(earlier *Snapshot) *Snapshot {
 	c := g.open(nil, earlier.rest, nil)
-	g.recent().share()
-	return &Snapshot{c, earlier.rest, earlier.skipsHistory, earlier.skipped}
+	return &Snapshot{c, earlier.rest, earlier.skipsHistory, earlier.skipped, g.recent().share()}
 }
 
 // Read returns the next record of about size bytes, or nil at the end. After an error it only repeats that.
@@ -58,7 +59,12 @@ func (s *Snapshot) Read(size int) ([]byte, error) {
 }
 
 // Close may be called more than once.
-func (s *Snapshot) Close() { s.cursor.close() }
+func (s *Snapshot) Close() {
+	s.cursor.close()
+	if s.release != nil {
+		s.release()
+	}
+}
 
 // Replacement is another machine's Snapshot, arriving beside a group's own state. Its writes may
 // run on any goroutine, in the same queue as the group's checkpoints.

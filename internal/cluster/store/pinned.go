@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"cmp"
 	"fmt"
-	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -14,41 +13,48 @@ import (
 // Pinned is a Snapshot that costs the group's goroutine only a copy of its index. Another goroutine reads it, and does the
 // sorting. It must be closed before the DB is.
 type Pinned struct {
-	snapshot Snapshot
-	reading  bool
-	salvages bool
-	damage   error
-	// These are dropped once they have been sorted into the snapshot.
-	later, dirty, frozen *table
+	snapshot        Snapshot
+	sorted, reading bool
+	salvages        bool
+	damage          error
+	// tables lie over the store, newest first. The last may be nil.
+	tables []*table
 }
 
 // Pin captures what the group has applied, under some later records, which it copies.
 func (g *Group) Pin(later ...[]byte) *Pinned {
 	stored := Group{db: g.db, space: g.space, inPebble: g.inPebble}
-	return &Pinned{snapshot: Snapshot{cursor: stored.capture(nil, nil, nil)}, later: tableOf(later), dirty: g.recent().copy(), frozen: g.frozen}
+	dirty, release := g.recent().copy()
+	p := &Pinned{snapshot: Snapshot{cursor: stored.capture(nil, nil, nil), release: release}}
+	if p.snapshot.cursor.err == nil {
+		p.tables = []*table{tableOf(later), dirty, g.frozen}
+	}
+	return p
 }
 
 func (p *Pinned) sort() {
-	if p.dirty == nil || p.snapshot.cursor.err != nil {
+	if p.sorted {
 		return
 	}
-	for i, t := range []*table{p.later, p.dirty, p.frozen} {
+	p.sorted = true
+	for i, t := range p.tables {
 		if t != nil {
 			p.snapshot.cursor.layers[i] = t.sorted(nil, nil)
 		}
 	}
-	p.later, p.dirty, p.frozen = nil, nil, nil
 }
 
-// Get returns nil if there is no such key. Like Scan, it must come before the first Read.
+// Get returns nil if there is no such key. Like Scan, it must come before the first Read. It sorts nothing.
 func (p *Pinned) Get(key []byte) (value []byte) {
-	p.sort()
-	for _, layer := range p.snapshot.cursor.layers {
-		if i, found := slices.BinarySearchFunc(layer, cell{key: key}, byKey); found {
-			return layer[i].value
+	for _, t := range p.tables {
+		if t == nil {
+			continue
+		}
+		if value, found := t.get(key); found {
+			return value
 		}
 	}
-	p.Scan(key, nil, func(first, stored []byte) bool {
+	p.scan(key, nil, func(first, stored []byte) bool {
 		if len(first) == len(key) {
 			value = bytes.Clone(stored)
 		}
@@ -60,10 +66,15 @@ func (p *Pinned) Get(key []byte) (value []byte) {
 // Scan is a Draft's. But nobody checks the DB after it, so a failed read panics with codec.ErrUnreadable, as
 // a row that cannot be decoded does, unless it is to Salvage.
 func (p *Pinned) Scan(prefix, from []byte, visit func(key, value []byte) bool) {
+	p.sort()
+	p.scan(prefix, from, visit)
+}
+
+// scan sees the tables only if they have been sorted.
+func (p *Pinned) scan(prefix, from []byte, visit func(key, value []byte) bool) {
 	if bytes.Compare(from, prefix) < 0 {
 		from = prefix
 	}
-	p.sort()
 	c := p.snapshot.cursor.within(prefix)
 	defer c.close()
 	c.seek(from)
@@ -102,7 +113,7 @@ func (c *cursor) within(prefix []byte) *cursor {
 func (p *Pinned) Read(size int) ([]byte, error) {
 	p.sort()
 	if !p.reading {
-		p.reading = true
+		p.reading, p.tables = true, nil
 		p.snapshot.cursor.seek(nil)
 	}
 	return p.snapshot.Read(size)
@@ -110,6 +121,6 @@ func (p *Pinned) Read(size int) ([]byte, error) {
 
 // Close may be called more than once.
 func (p *Pinned) Close() {
-	p.later, p.dirty, p.frozen = nil, nil, nil
+	p.tables = nil
 	p.snapshot.Close()
 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"hash/maphash"
 	"math/bits"
+	"slices"
 	"sync"
 
 	"harborlane.example/spliced/internal/sys/prefetch"
@@ -91,15 +92,17 @@ func tableOf(records [][]byte) *table {
 	return t
 }
 
-// share keeps the keys and values that the table has returned as they are for good.
-func (t *table) share() {
+// share keeps the keys and values that the table has returned as they are, until release is called.
+func (t *table) share() (release func()) {
 	t.entries.fix()
-	t.values.share()
+	_, release = t.values.share()
+	return release
 }
 
-// copy returns a table that can only be sorted, and that later writes to this one do not change.
-func (t *table) copy() *table {
-	return &table{entries: t.entries.copy(), values: t.values.share(), used: t.used}
+// copy returns a table that can only be read, until release is called. Later writes to this one do not change it.
+func (t *table) copy() (_ *table, release func()) {
+	values, release := t.values.share()
+	return &table{slots: slices.Clone(t.slots), used: t.used, entries: t.entries.copy(), values: values}, release
 }
 
 // write is one of a volley's. Its key is from start to end in the volley's keys, and its value ends at valueEnd in the record.

@@ -231,6 +231,31 @@ func TestARecordIsCheckedAndSearchedBeforeItIsQueued(t *testing.T) {
 	require.Equal(t, []string{"busy", "newest", "f", "last", "ff", "other"}, scan(NewDraft(g), "", ""))
 }
 
+func TestAGroupReusesWhatAClosedReaderHeld(t *testing.T) {
+	g := new(Group)
+	overwrite := func(value string) {
+		for i := range 1000 {
+			require.NoError(t, g.Apply(record(fmt.Sprint(i), strings.Repeat(value, 1000))))
+		}
+	}
+	overwrite("a")
+	one, pinned, snapshot := g.Unsaved(), g.Pin(), g.Snapshot()
+	snapshot.Close()
+	snapshot.Close()
+	overwrite("b")
+	kept := pinned.Get([]byte("7"))
+	require.False(t, pinned.sorted, "one row is not worth a sort")
+	pinned.Close()
+	for range 10 {
+		overwrite("c")
+		pinned = g.Pin()
+		overwrite("d")
+		pinned.Close()
+	}
+	require.Less(t, g.Unsaved(), 5*one/2)
+	require.Equal(t, strings.Repeat("a", 1000), string(kept))
+}
+
 func TestEachClassOfValueHasOneSizeOfRoom(t *testing.T) {
 	rooms := map[int]int{}
 	for length := 1; length <= longValue; length++ {

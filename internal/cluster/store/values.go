@@ -3,6 +3,8 @@ package store
 import (
 	"math/bits"
 	"slices"
+	"sync"
+	"sync/atomic"
 
 	"harborlane.example/spliced/internal/sys/poison"
 )
@@ -15,9 +17,10 @@ type values struct {
 	open, left int
 	// vacant has the rooms that are free, by class. Their lengths mean nothing.
 	vacant [][]place
-	// shared counts the first chunks, which a reader elsewhere may hold. No room in those is used again.
-	shared int
-	bytes  int
+	// While there are readers elsewhere, the rooms that are freed wait in held.
+	readers *atomic.Int32
+	held    []place
+	bytes   int
 }
 
 // place is where a value is. A deletion's is zero.
@@ -79,22 +82,37 @@ func (v *values) free(p place) {
 	case p.length == 0:
 	case p.length > longValue:
 		v.chunks[p.chunk], v.bytes = nil, v.bytes-int(p.length)
-	case int(p.chunk) >= v.shared:
-		if poison.Enabled {
-			poison.Bytes(v.at(p))
+	case v.readers == nil:
+		v.vacate(p)
+	case v.readers.Load() > 0:
+		v.held = append(v.held, p)
+	default:
+		for _, held := range append(v.held, p) {
+			v.vacate(held)
 		}
-		class, _ := classOf(p.length)
-		for len(v.vacant) <= class {
-			v.vacant = append(v.vacant, nil)
-		}
-		v.vacant[class] = append(v.vacant[class], p)
+		v.readers, v.held = nil, nil
 	}
 }
 
-// share returns a view of the present values, which stay as they are for good.
-func (v *values) share() values {
-	v.shared, v.vacant = len(v.chunks), nil
-	return values{chunks: slices.Clone(v.chunks)}
+func (v *values) vacate(p place) {
+	if poison.Enabled {
+		poison.Bytes(v.at(p))
+	}
+	class, _ := classOf(p.length)
+	for len(v.vacant) <= class {
+		v.vacant = append(v.vacant, nil)
+	}
+	v.vacant[class] = append(v.vacant[class], p)
+}
+
+// share returns a view of the present values, which stay as they are until release is called. Any goroutine may do that.
+func (v *values) share() (view values, release func()) {
+	if v.readers == nil {
+		v.readers = new(atomic.Int32)
+	}
+	readers := v.readers
+	readers.Add(1)
+	return values{chunks: slices.Clone(v.chunks)}, sync.OnceFunc(func() { readers.Add(-1) })
 }
 
 // reset frees all values, none of which may be shared, and keeps one chunk.
