@@ -1,6 +1,7 @@
 package core
 
 import (
+	"math/bits"
 	"slices"
 	"sync"
 
@@ -14,20 +15,31 @@ type block struct {
 	data []byte
 	// last is the highest index that a record in it has had.
 	last uint64
+	home *sync.Pool
 }
 
-// blockBytes holds about ten records of a busy shard. One of over half that is left to the collector.
-const blockBytes = 64 << 10
+// A block has at least 2^leastBlockBits bytes, which hold about ten records of a busy shard. A record
+// that needs over 2^mostBlockBits is left to the collector.
+const leastBlockBits, mostBlockBits = 16, 20
 
-var spareBlocks = sync.Pool{New: func() any { return &block{data: make([]byte, 0, blockBytes)} }}
+// spareBlocks has those of 2^i bytes at i.
+var spareBlocks [mostBlockBits + 1]sync.Pool
+
+func newBlock(size int) *block {
+	class := max(bits.Len(uint(size-1)), leastBlockBits)
+	if b, ok := spareBlocks[class].Get().(*block); ok {
+		return b
+	}
+	return &block{data: make([]byte, 0, 1<<class), home: &spareBlocks[class]}
+}
 
 // copy returns the record in memory that is good until its index is released.
 func (r *room) copy(record []byte, index uint64) []byte {
-	if len(record) == 0 || len(record) > blockBytes/2 {
+	if len(record) == 0 || len(record) > 1<<mostBlockBits {
 		return slices.Clone(record)
 	}
-	if n := len(r.blocks); n == 0 || len(r.blocks[n-1].data)+len(record) > blockBytes {
-		r.blocks = append(r.blocks, spareBlocks.Get().(*block))
+	if n := len(r.blocks); n == 0 || len(r.blocks[n-1].data)+len(record) > cap(r.blocks[n-1].data) {
+		r.blocks = append(r.blocks, newBlock(len(record)))
 	}
 	b := r.blocks[len(r.blocks)-1]
 	start := len(b.data)
@@ -42,7 +54,7 @@ func (r *room) release(index uint64) {
 		b := r.blocks[n]
 		poison.Bytes(slices.Clip(b.data))
 		b.data, b.last = b.data[:0], 0
-		spareBlocks.Put(b)
+		b.home.Put(b)
 	}
 	r.blocks = slices.Delete(r.blocks, 0, n)
 }
