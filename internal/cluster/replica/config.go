@@ -72,7 +72,7 @@ type Config struct {
 	// SegmentBytes is how much log is written between checkpoints, which bounds the memory that waits for them.
 	// The default is 256 MiB in a cluster, and 16 MiB on one machine.
 	SegmentBytes int64
-	// LongSegmentBytes takes its place while the rows that wait take no more memory than that, and the disk has room. It bounds the time to restart.
+	// LongSegmentBytes takes its place while the rows that wait take no more than half as much again in memory, and the disk has room. It bounds the time to restart.
 	// It is 1 GiB in a cluster that has the default SegmentBytes, and otherwise at least SegmentBytes.
 	LongSegmentBytes int64
 	// RushSegmentBytes takes the place of that while the machine's cores are full. It is 2 GiB by the same default.

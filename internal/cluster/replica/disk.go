@@ -53,9 +53,9 @@ func (h *Host) segmentBytes() int64 {
 	// A checkpoint that a rush has slowed must not have to hurry once that is over.
 	rushed := h.rushed.Load() || s != nil && s.length > cfg.LongSegmentBytes
 	switch {
-	case rushed && unsaved <= cfg.SegmentBytes*3/2 && fits(cfg.RushSegmentBytes):
+	case rushed && unsaved <= 2*cfg.SegmentBytes && fits(cfg.RushSegmentBytes):
 		return cfg.RushSegmentBytes
-	case unsaved <= cfg.SegmentBytes && fits(cfg.LongSegmentBytes):
+	case unsaved <= cfg.SegmentBytes*3/2 && fits(cfg.LongSegmentBytes):
 		return cfg.LongSegmentBytes
 	}
 	return min(cfg.SegmentBytes, space.longestSegment())

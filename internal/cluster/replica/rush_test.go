@@ -39,8 +39,8 @@ func TestARushPutsACheckpointOffWithinItsBounds(t *testing.T) {
 		rushed                 bool
 		unsaved, free, segment int64 // MiB
 	}{
-		{false, 256, 6144, 1024}, {false, 257, 6144, 256}, {false, 0, 3071, 256},
-		{true, 384, 6144, 2048}, {true, 385, 6144, 256}, {true, 0, 6143, 1024}, {true, 257, 6143, 256},
+		{false, 384, 6144, 1024}, {false, 385, 6144, 256}, {false, 0, 3071, 256},
+		{true, 512, 6144, 2048}, {true, 513, 6144, 256}, {true, 0, 6143, 1024}, {true, 385, 6143, 256},
 	} {
 		h.setRushed(c.rushed)
 		h.meter.UnsavedBytes.Store(c.unsaved << 20)
