@@ -213,13 +213,16 @@ func (db *DB) get(key []byte) (value []byte) {
 // write commits one batch, all or nothing.
 func (db *DB) write(fill func(*pebble.Batch) error) error { return db.writeSized(0, fill) }
 
+// keptBatch is the largest whose memory goes to the next, such as that of the next shard in a checkpoint.
+const keptBatch = 16 << 20
+
 // writeSized is write with room for that many bytes from the start.
 func (db *DB) writeSized(size int, fill func(*pebble.Batch) error) error {
 	db.damage.writing.RLock()
 	defer db.damage.writing.RUnlock()
 	return db.await(func() error {
 		db.awaitCompaction()
-		b := db.pebble.NewBatchWithSize(size)
+		b := db.pebble.NewBatchWithSize(size, pebble.WithMaxRetainedSizeBytes(keptBatch))
 		defer b.Close()
 		if err := errors.Join(fill(b), db.Err()); err != nil {
 			return err

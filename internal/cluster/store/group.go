@@ -158,12 +158,11 @@ func (g *Group) Freeze(mark []byte) *Checkpoint {
 // Save writes a checkpoint into pebble, from any goroutine. It is durable after the next Sync.
 func (c *Checkpoint) Save() error {
 	pacer := c.db.newPacer(false)
-	cells := c.table.sorted(nil, nil)
-	size := c.batchSize(cells)
+	slots, size := c.table.sortedSince(0, c.table.used), c.batchSize()
 	if size >= worthATable {
 		c.db.borders.enclose(groupSpan(c.id))
 	}
-	err := c.db.writeSized(size, func(b *pebble.Batch) error { return c.fill(b, cells, pacer) })
+	err := c.db.writeSized(size, func(b *pebble.Batch) error { return c.fill(b, slots, pacer) })
 	if err != nil || c.filter.hasRoom() {
 		return err
 	}
@@ -181,23 +180,23 @@ func (c *Checkpoint) Save() error {
 const cellsPerPause = 1024
 
 // batchSize is enough for fill. A batch that has to grow copies itself.
-func (c *Checkpoint) batchSize(cells []cell) int {
+func (c *Checkpoint) batchSize() int {
 	const kindAndLengths = 5
 	overhead := len(c.key(nil, nil)) + kindAndLengths
 	size := len(c.mark) + 2*overhead // with the batch's header
-	for _, cell := range cells {
-		size += overhead + len(cell.key) + len(cell.value)
+	for _, e := range c.table.entries.since(0) {
+		size += overhead + len(e.key()) + int(e.place().length)
 	}
 	return size
 }
 
-func (c *Checkpoint) fill(b *pebble.Batch, cells []cell, pacer *pacer) (err error) {
+func (c *Checkpoint) fill(b *pebble.Batch, slots []uint64, pacer *pacer) (err error) {
 	var key []byte
 	var gap *Gap
 	if c.hadGap { // A Backfill may have narrowed it since.
 		gap = c.db.storedGap(c.space)
 	}
-	for i, cell := range cells {
+	for i, cell := range c.table.cells(slots) {
 		if i%cellsPerPause == 0 {
 			pacer.pause()
 		}

@@ -4,8 +4,11 @@ import (
 	"bytes"
 	"cmp"
 	"encoding/binary"
+	"iter"
 	"slices"
 	"sort"
+
+	"harborlane.example/spliced/internal/sys/prefetch"
 )
 
 // order is a table's index by key. A scan searches it, and walks only the entries that are newer. Writes never
@@ -28,9 +31,8 @@ func (t *table) sorted(prefix, from []byte) (cells []cell) {
 	if len(prefix) == 0 {
 		slots := t.sortedSince(0, t.used)
 		cells = make([]cell, 0, len(slots))
-		for _, slot := range slots[t.rank(slots, from):] {
-			e := t.entry(slot)
-			cells = append(cells, cell{e.key(), t.value(e)})
+		for _, c := range t.cells(slots[t.rank(slots, from):]) {
+			cells = append(cells, c)
 		}
 		return cells
 	}
@@ -42,6 +44,23 @@ func (t *table) sorted(prefix, from []byte) (cells []cell) {
 	}
 	slices.SortFunc(cells, byKey)
 	return cells
+}
+
+// cells visits some entries, and loads those that come next, since their order is not that of their memory.
+func (t *table) cells(slots []uint64) iter.Seq2[int, cell] {
+	const ahead = 6
+	return func(yield func(int, cell) bool) {
+		for i, slot := range slots {
+			if i+2*ahead < len(slots) {
+				next := t.entry(slots[i+2*ahead])
+				prefetch.Slice(next[:min(len(next), entryHead+usualKey)])
+				prefetch.Slice(t.value(t.entry(slots[i+ahead])))
+			}
+			if e := t.entry(slot); !yield(i, cell{e.key(), t.value(e)}) {
+				return
+			}
+		}
+	}
 }
 
 // search is sorted for the entries that the order covers.
