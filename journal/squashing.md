@@ -1,5 +1,7 @@
 # Fewer checkpoints and fewer evictions
 
+Squashing has since [given way to tables that reuse their memory](recycled-records.md).
+
 ## The problem
 
 In the rush at full size, checkpoints and pebble's compactions took 38 us of a payment's 515, and evicting and loading channels about 20. Neither does anything for the payment.
