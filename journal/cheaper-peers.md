@@ -46,3 +46,29 @@ the hub's gate rose from 11 to 16 ms in that second, and the peers' from 5 to 63
 | One worker with several threads for all of a process's peers | Built. About a tenth less CPU, by fuller turns, but their gate rose from 1.9 to 3.4 ms, and a payment passes it five times |
 | One stored copy for a mined settlement and a coin's parent | With 1,400 members on three cores, the mining stalled the workers for 4.3 s in all, with these changes and without. The parent was a sixth of the two copies' CPU. The rest is the mined copy with its witnesses, which keeps a member's coins from being spent twice after a deep reorg. So **such a run still measures the peers**, and its summary says so |
 | Shorter pauses of the pollers while CPU is idle, in the hub and the peers (`poller-slack.patch`) | Built. At 500 to 660 payments a second the median moved by less than the noise: from 4 ms less to 18 ms more for the hub in five pairs, and 1 to 26 ms less for both in three |
+
+## Steadier peers
+
+At full size and `load` 1.7, on a new Zen 3 host, the peers' workers stalled for 171 s in all and the hub fell off its cliff. `bench --phases` showed where. The local runs below have one process of 6,860 peers,
+as at full size, and a hub with little to do, all on four cores of a busy host.
+
+| Change | Measure | Before | After |
+| --- | --- | --- | --- |
+| The lab touches the host's memory before the run | CPU to touch 1 GB of a virtual machine | 2.7 s, the first time | 0.045 s |
+| Queues of onion messages grow as they fill | A process's live heap | 2.55 GB | 0.84 GB |
+| Their servers start when they are needed | Stacks that a collection reads | 52 MB | 22 MB |
+| A leaving phone lists only its live channels | Share at full size | 1.2% | Not measured |
+| Peers are dealt by their traffic | The busiest of 21 workers' payments, over the mean | 1.20 | 1.02 |
+| Rows stay in memory | Typical payments that met a checkpoint of the peers | 32 to 47% | 0 |
+| `--profile` collects 2 s after the end | The last second's added p99 | 1.8 to 2.8 s | 0.8, 1.4 s |
+| No collections in the schedule's peak | The added p99 | 1.38 s | 0.70 s |
+
+**Much of the CPU that hosts seemed to withhold was probably our own first use of their memory.** In that run 11 cores were withheld at a low load, while the heaps grew, and 1 to 3 later at a higher one.
+In each of four earlier series, the first run had far more withheld than the last. We measured the cost of a first touch on another virtual machine, where it showed as the guest's own time.
+
+A collection of one process takes 1 to 1.5 s of marking for 6.7 million objects, and slows its workers by their write barriers too. In five local runs it added 1.4 to 2.3 s to the slowest payments of its seconds.
+A process now collects before time 0, and then not from 5 s before the peak until 10 to 20 s after it. Off peak each has its own random goal, and takes one more thread for the marking.
+That thread showed no gain on four cores, where none is spare. It and the random goals rest on reasoning alone.
+
+**None of this cut the peers' CPU measurably:** 926 and 965 us a payment before, and 925 and 935 after. Their profile is still flat. A payment takes about ten Steps in nodes whose memory is cold, and the lab's own code is about 6%.
+Two bursts remain, because spreading them would change when the peers send: the crowd at the end, and each block, which reaches all of them in one second of three.

@@ -53,6 +53,13 @@ func checkPlan(t *testing.T, s *Schedule) {
 	}
 }
 
+func TestThePeakIsNearTheHighestMeasuredRate(t *testing.T) {
+	w := Workload{Warmup: 2 * time.Second, Duration: 20 * time.Second, Flows: []Flow{{Rate: Curve{{0, 900}, {1, 0}, {11, 100}}}}}
+	inPeak := w.Peak()
+	require.False(t, inPeak(9*time.Second))
+	require.True(t, inPeak(10500*time.Millisecond))
+}
+
 func TestEveryHostDrawsTheSameSchedule(t *testing.T) {
 	file := edited("count = 40", "count = 40\nsession_s = [10, 20]") + "[[splice]]\nat_s = 20\nrequests = 9\npick = 'busiest'\n"
 	whole := plan(t, file, 1, 1)
