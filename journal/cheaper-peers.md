@@ -64,7 +64,7 @@ as at full size, and a hub with little to do, all on four cores of a busy host.
 | No collections in the schedule's peak | The added p99 | 1.38 s | 0.70 s |
 
 **Much of the CPU that hosts seemed to withhold was probably our own first use of their memory.** In that run 11 cores were withheld at a low load, while the heaps grew, and 1 to 3 later at a higher one.
-In each of four earlier series, the first run had far more withheld than the last. We measured the cost of a first touch on another virtual machine, where it showed as the guest's own time.
+In each of three earlier series, the first run had far more withheld than the last. We measured the cost of a first touch on another virtual machine, where it showed as the guest's own time.
 
 A collection of one process takes 1 to 1.5 s of marking for 6.7 million objects, and slows its workers by their write barriers too. In five local runs it added 1.4 to 2.3 s to the slowest payments of its seconds.
 A process now collects before time 0, and then not from 5 s before the peak until 10 to 20 s after it. Off peak each has its own random goal, and takes one more thread for the marking.

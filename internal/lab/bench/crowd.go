@@ -16,7 +16,6 @@ import (
 	"harborlane.example/spliced/internal/lab/peers"
 	"harborlane.example/spliced/internal/lab/proc"
 	"harborlane.example/spliced/internal/lab/record"
-	"harborlane.example/spliced/internal/sys/gctuner"
 )
 
 const (
@@ -131,7 +130,7 @@ func (c *crowd) takeStock(ctx context.Context, m milestone) (s stock, err error)
 	}
 	switch m.Stage {
 	case started:
-		err = cmp.Or(c.warmMemory(), c.startPeers(ctx))
+		err = c.startPeers(ctx)
 	case funded:
 		err = c.locateHub(ctx)
 	case opening:
@@ -161,17 +160,10 @@ func (c *crowd) takeStock(ctx context.Context, m milestone) (s stock, err error)
 	return s, err
 }
 
-// warmMemory has the host back about as much memory as the run will use, for heaps and for the cache of files.
-func (c *crowd) warmMemory() error {
-	const perPeer, perPayment, least = 300 << 10, 56 << 10, 1 << 30
-	bytes := min((int64(c.online)*perPeer+int64(c.Plan.Count)*perPayment)/int64(c.PeerHosts), gctuner.Spare()/2)
-	if bytes < least {
-		return nil
-	}
-	return proc.Warm(bytes)
-}
-
 func (c *crowd) startPeers(ctx context.Context) error {
+	if err := c.warmMemory(); err != nil {
+		return err
+	}
 	for _, h := range c.hands {
 		h.payments = c.dataDir(h.name + ".payments")
 	}

@@ -103,6 +103,9 @@ func (m *machine) join(ctx context.Context) (err error) {
 	} else if m.starts == 0 && len(entries) > 0 {
 		return fmt.Errorf("dir: %q holds the disk of another run", m.Dir)
 	}
+	if err := m.warmMemory(); err != nil {
+		return err
+	}
 	self := hubHost{Index: m.number, Cores: len(m.hubCPUs), Mesh: m.Listen, Door: nextPort(m.Listen), Curve: curve.Backend()}
 	self.FileSystem, err = proc.FileSystem(m.Dir)
 	if err != nil {
