@@ -108,6 +108,15 @@ func (t *Template) QueueSign(b *curve.Batch, fundings []Funding, fundingKeys []c
 
 // Verify checks the other side's signatures on each funding, as the owner. It waits on b once.
 func (t *Template) Verify(b *curve.Batch, fundings []Funding, sigs []Sigs) error {
+	if err := t.QueueVerify(b, fundings, sigs); err != nil {
+		return err
+	}
+	b.Wait()
+	return t.Verdict(fundings)
+}
+
+// QueueVerify is Verify without the wait. Unless it returns an error, Verdict has the result after b's next Wait.
+func (t *Template) QueueVerify(b *curve.Batch, fundings []Funding, sigs []Sigs) error {
 	if err := t.Err(); err != nil {
 		return err
 	}
@@ -132,7 +141,12 @@ func (t *Template) Verify(b *curve.Batch, fundings []Funding, sigs []Sigs) error
 		})
 	}
 	t.releaseLists()
-	b.Wait()
+	return nil
+}
+
+// Verdict must be given the fundings that QueueVerify was. Before the wait it finds every signature invalid.
+func (t *Template) Verdict(fundings []Funding) error {
+	each := 1 + t.htlcSigs
 	for i, ok := range t.valid {
 		switch {
 		case ok:

@@ -58,7 +58,9 @@ type intake struct {
 	waiting, taken []arrival
 	// resting holds the peers that are flooding us, and have unread messages.
 	resting []*remote
-	quota   int
+	// checking is room for the peers whose reading has stopped at a commitment.
+	checking []*remote
+	quota    int
 	// spent is the work of the last Step, which began at began.
 	spent int
 	began time.Time

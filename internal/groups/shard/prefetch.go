@@ -83,7 +83,18 @@ func (r *remote) likelyChannels() []*entry {
 	return r.channels[:min(len(r.channels), few)]
 }
 
-// warmWaiting is for the peers whose reading has waited for the curve, and is about to go on.
+// warmChecked is for the peers whose reading goes on now that the curve has checked a commitment.
+func (s *shard) warmChecked(peers []*remote) {
+	list := s.warming
+	for _, r := range peers {
+		list = append(list, r.checking)
+		prefetch.Behind(r.unread[0])
+	}
+	s.warm(list)
+	s.warming = emptied(list)
+}
+
+// warmWaiting is for the peers whose reading has waited for the curve in a coroutine, and is about to go on.
 func (s *shard) warmWaiting(indexes []int) {
 	list := s.warming
 	for _, i := range indexes {

@@ -77,7 +77,7 @@ func (s *session) receiveCommitmentSigned(m *lnwire.CommitmentSigned) error {
 		if c.Splicer.TakeCommitment(m, got.TxID) {
 			return nil
 		}
-		return s.acceptCommitment([]commitments.Signatures{got})
+		return s.checkCommitment([]commitments.Signatures{got})
 	}
 	if m.FundingTxID == nil {
 		return errors.New("batched commitment_signed without funding_txid")
@@ -87,15 +87,32 @@ func (s *session) receiveCommitmentSigned(m *lnwire.CommitmentSigned) error {
 		return nil
 	}
 	s.batch = nil
-	return s.acceptCommitment(b.sigs)
+	return s.checkCommitment(b.sigs)
 }
 
-func (s *session) acceptCommitment(offered []commitments.Signatures) error {
-	c := s.c
-	if err := c.Splicer.BeforeCommitment(offered); err != nil {
+func (s *session) checkCommitment(offered []commitments.Signatures) error {
+	if err := s.c.Splicer.BeforeCommitment(offered); err != nil {
 		return err
 	}
-	if err := c.commits.Accept(offered); err != nil {
+	return s.c.commits.Check(offered)
+}
+
+// Checking reports whether BeginReceive has left a commitment's signatures with the curve. Its Wait and then EndCheck must follow, before
+// anything else is done with the channel. So the commonest wait needs no coroutine, whose stack would be as cold as the channel and as large.
+func (c *Channel) Checking() bool { return c.commits.Checking() }
+
+// EndCheck ends the handling of that message, and returns what Receive would have.
+func (c *Channel) EndCheck() error {
+	err := c.session.acceptCommitment()
+	if err != nil {
+		c.object(err.Error())
+	}
+	return err
+}
+
+func (s *session) acceptCommitment() error {
+	c := s.c
+	if err := c.commits.Accept(); err != nil {
 		return err
 	}
 	c.Guard.Revoked()

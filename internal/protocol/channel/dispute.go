@@ -71,6 +71,15 @@ func (c *Channel) noteDispute(reason string) *dispute {
 
 // Receive handles one message. It returns why it refused the message, once it has told the peer.
 func (c *Channel) Receive(m lnwire.Message) error {
+	if err := c.BeginReceive(m); !c.Checking() {
+		return err
+	}
+	c.env.Curve.Wait()
+	return c.EndCheck()
+}
+
+// BeginReceive is Receive, but may leave the channel Checking.
+func (c *Channel) BeginReceive(m lnwire.Message) error {
 	hello, isHello := m.(*lnwire.ChannelReestablish)
 	switch reset, isReset := m.(*lnwire.ChannelReset); {
 	case isReset:

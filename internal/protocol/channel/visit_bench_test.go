@@ -126,7 +126,12 @@ func (c *visitor) visit(some []int, peers *visitor) {
 	for _, i := range some {
 		c.ends[i].PrefetchParts()
 	}
-	c.env.Curve.Each(len(some), func(n int) { c.handle(&c.ends[some[n]]) })
+	for rest := slices.Clone(some); len(rest) > 0; {
+		c.env.Curve.Each(len(rest), func(n int) { c.handle(&c.ends[rest[n]]) })
+		if rest = slices.DeleteFunc(rest, func(i int) bool { return !c.ends[i].Checking() }); len(rest) > 0 {
+			c.env.Curve.Wait()
+		}
+	}
 	for _, i := range some {
 		e := &c.ends[i]
 		e.Drain(func(event events.Event) {
@@ -167,9 +172,18 @@ func (e *visitorEnd) decode(b *testing.B) {
 }
 
 func (c *visitor) handle(e *visitorEnd) {
-	for _, m := range e.messages {
-		if err := e.Receive(m); err != nil {
+	if e.Checking() {
+		if err := e.EndCheck(); err != nil {
+			panic(err)
+		}
+	}
+	for i, m := range e.messages {
+		if err := e.BeginReceive(m); err != nil {
 			panic(fmt.Errorf("%v: %w", m.Type(), err))
+		}
+		if e.Checking() {
+			e.messages = slices.Delete(e.messages, 0, i+1)
+			return
 		}
 	}
 	for _, id := range e.settles {

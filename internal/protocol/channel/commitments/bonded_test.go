@@ -16,7 +16,7 @@ func TestBondedHTLCsCountTowardTheirPayeesBondUpToHalfItsReserve(t *testing.T) {
 		payee.rate, offerer.rate = dearRate, dearRate
 		add := Add{Amount: amount.Msat(), Windowed: true, Bonded: bonded}
 		require.NoError(t, payee.ReceiveAdd(offerer.AddHTLC(add, nil).ID, add))
-		require.NoError(t, payee.Accept(offerer.signed(offerer.SignNext)))
+		require.NoError(t, payee.checkAndAccept(offerer.signed(offerer.SignNext)))
 		return offerer.open[0].RemoteBond, payee.open[0].LocalBond
 	}
 	without, _ := bondsWith(30_000, false)

@@ -95,13 +95,13 @@ func TestNothingIsRevokedWithoutEveryFunding(t *testing.T) {
 	a.flush()
 	list := a.signed(a.SignNext)
 	require.Len(t, list, 2)
-	require.ErrorContains(t, b.Accept(list[:1]), "no commitment signature")
+	require.ErrorContains(t, b.checkAndAccept(list[:1]), "no commitment signature")
 	list[1].Sigs.HTLCs[0][5]++
-	require.ErrorContains(t, b.Accept(list), "invalid")
+	require.ErrorContains(t, b.checkAndAccept(list), "invalid")
 	require.Zero(t, b.LocalNumber())
 
 	b.Waive(candidate)
-	require.NoError(t, b.Accept(list))
+	require.NoError(t, b.checkAndAccept(list))
 	require.Nil(t, b.SigsOn(candidate))
 }
 
@@ -158,4 +158,18 @@ func TestCompareNoticesEachRecord(t *testing.T) {
 		change(&a.State)
 		require.ErrorContains(t, a.Compare(a.load()), want)
 	}
+}
+
+func TestACommitmentIsTakenOnlyOnceTheCurveHasCheckedIt(t *testing.T) {
+	a, b := newPair(t)
+	a.offer(some)
+	a.flush()
+	list := a.signed(a.SignNext)
+	require.NoError(t, b.Check(list))
+	require.Panics(t, func() { b.Save(new(Writer), records{}, nil) })
+	require.ErrorContains(t, b.Accept(), "invalid")
+	require.Zero(t, b.LocalNumber())
+
+	b.host.Curve().Wait()
+	require.NoError(t, b.checkAndAccept(list))
 }

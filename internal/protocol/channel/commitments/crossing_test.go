@@ -16,7 +16,7 @@ func TestACommitmentMustHaveAnOutput(t *testing.T) {
 		rate := bolt3.RateFor(capacity-left, 0)
 		opener.SetRate(rate)
 		require.NoError(t, other.ReceiveRate(rate))
-		return other.Accept(opener.signed(opener.SignNext))
+		return other.checkAndAccept(opener.signed(opener.SignNext))
 	}
 	require.NoError(t, leaving(546))
 	require.ErrorContains(t, leaving(540), "no output")

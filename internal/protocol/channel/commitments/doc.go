@@ -12,10 +12,10 @@
 //
 //	A                               B
 //	Offer         -- update -->     ReceiveAdd
-//	SignNext      -- signatures --> Accept       B's new commitment holds it
-//	Revoke        <-- secret --     Revocation   B has given up the old one
-//	Accept        <-- signatures -- SignNext     A's new commitment holds it
-//	Revocation    -- secret -->     Revoke       A has given up the old one
+//	SignNext      -- signatures --> Check, Accept   B's new commitment holds it
+//	Revoke        <-- secret --     Revocation      B has given up the old one
+//	Check, Accept <-- signatures -- SignNext        A's new commitment holds it
+//	Revocation    -- secret -->     Revoke          A has given up the old one
 //
 // So a signature covers all the signer's updates, and those of the peer that the signer has
 // acknowledged. An end signs again only after the peer's revocation. That leaves at most three

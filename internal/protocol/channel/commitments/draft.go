@@ -22,6 +22,8 @@ type draft struct {
 	sigs     []bolt3.Sigs
 	htlcs    []bolt3.HTLC
 	secret   curve.Scalar
+	// next is the commitment that is being checked.
+	next     commitment
 	template bolt3.Template
 	// removed lends room to the lists that a Host is given.
 	removed []*HTLC
@@ -141,12 +143,6 @@ func (s *State) sign(match func(*Funding) bool, place Place) {
 	t.QueueSign(s.host.Curve(), d.on, d.keys, s.host.Secrets().HTLC, func(i int, htlcs []curve.Signature) *curve.Signature {
 		return place(i, len(d.fundings), d.fundings[i].OutPoint.Hash, htlcs)
 	})
-}
-
-// verify checks d.sigs for one of our commitments.
-func (s *State) verify(d *draft, at commitment, point curve.Point) error {
-	t := s.template(d, true, at, point)
-	return t.Verify(s.host.Curve(), d.on, d.sigs)
 }
 
 // Signed returns our commitment on a funding, ready to publish, and the value of its to_local output.

@@ -73,7 +73,7 @@ func (s *State) AcceptFirst(f *Funding, sigs bolt3.Sigs) error {
 	d := s.draft(func(other *Funding) bool { return other == f })
 	defer d.release()
 	d.sigs = append(d.sigs, sigs)
-	if err := s.verify(d, s.held, s.local.current); err != nil {
+	if err := s.template(d, true, s.held, s.local.current).Verify(s.host.Curve(), d.on, d.sigs); err != nil {
 		return err
 	}
 	f.Got = true

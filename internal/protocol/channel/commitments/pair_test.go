@@ -229,7 +229,7 @@ func (n *node) signed(sign func(Place)) (list []Signatures) {
 
 func (n *node) sendSignatures(list []Signatures) {
 	n.out = append(n.out, func(to *node) error {
-		err := to.Accept(list)
+		err := to.checkAndAccept(list)
 		if err == nil {
 			to.sendRevocation()
 		}
@@ -322,4 +322,12 @@ func (n *node) reestablish() {
 	if revoke && n.RevokedLast() {
 		n.sendRevocation()
 	}
+}
+
+func (s *State) checkAndAccept(offered []Signatures) error {
+	if err := s.Check(offered); err != nil {
+		return err
+	}
+	s.host.Curve().Wait()
+	return s.Accept()
 }

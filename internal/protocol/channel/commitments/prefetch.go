@@ -6,6 +6,7 @@ import (
 
 // PrefetchParts starts to load what the State points to.
 func (s *State) PrefetchParts() {
+	prefetch.Value(s.checking)
 	prefetch.Slice(s.revocations.Slots)
 	prefetch.All(s.candidates)
 	prefetch.Heads(s.htlcs, passSize)

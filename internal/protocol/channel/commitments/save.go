@@ -1,6 +1,7 @@
 package commitments
 
 import (
+	"errors"
 	"slices"
 
 	"harborlane.example/spliced/internal/base/codec"
@@ -132,6 +133,9 @@ func (s *State) Changed() bool {
 // Save writes what has changed, under keys that go on from prefix with a letter from 'g' to 'v'. It
 // may use the spare capacity of prefix.
 func (s *State) Save(w *Writer, store Store, prefix []byte) {
+	if s.Checking() {
+		panic(errors.New("a channel is saved while its signatures are checked"))
+	}
 	w.store, w.prefix = store, prefix
 	s.saved.next = s.next
 	s.saveHTLCs(w)

@@ -56,11 +56,20 @@ func (s *State) SignLatest(place Place) {
 	s.sign(func(f *Funding) bool { return f == s.funding || f.Sent }, place)
 }
 
-// Accept takes our next commitment, only if it is signed on every funding that could still confirm.
-// Signatures for others crossed a lock, a death or an abort, and are ignored. The peer is then owed our Revocation.
-func (s *State) Accept(offered []Signatures) error {
+// Check begins to take our next commitment, which must be signed on every funding that could still confirm.
+// Signatures for others crossed a lock, a death or an abort, and are ignored. Unless it returns an error, the curve's
+// Wait and then Accept must follow, and nothing else may be done with the State in between.
+func (s *State) Check(offered []Signatures) (err error) {
 	d := s.draft(func(f *Funding) bool { return f == s.funding || f.Got && !f.waived })
-	defer d.release()
+	if err = s.queueCheck(d, offered); err != nil {
+		d.release()
+	} else {
+		s.checking = d
+	}
+	return err
+}
+
+func (s *State) queueCheck(d *draft, offered []Signatures) error {
 	for _, f := range d.fundings {
 		found := findSigs(offered, f)
 		if found == nil {
@@ -68,16 +77,35 @@ func (s *State) Accept(offered []Signatures) error {
 		}
 		d.sigs = append(d.sigs, *found)
 	}
-	next := commitment{number: s.held.number + 1, cut: s.nextHeld()}
-	if err := s.checkRelays(s.view(next.cut), d.fundings); err != nil {
+	d.next = commitment{number: s.held.number + 1, cut: s.nextHeld()}
+	if err := s.checkRelays(s.view(d.next.cut), d.fundings); err != nil {
 		return err
 	}
 	s.derivePoints()
-	s.terms.Format.Scheme().QueuePoint(s.host.Curve(), s.Secret(next.number+1), &d.point)
-	if err := s.verify(d, next, s.local.next); err != nil {
+	b := s.host.Curve()
+	t := s.template(d, true, d.next, s.local.next)
+	if err := t.QueueVerify(b, d.on, d.sigs); err != nil {
+		return fmt.Errorf("commitment %d: %w", d.next.number, err)
+	}
+	s.terms.Format.Scheme().QueuePoint(b, s.Secret(d.next.number+1), &d.point)
+	return nil
+}
+
+// Checking reports whether Accept is due.
+func (s *State) Checking() bool { return s.checking != nil }
+
+// Accept takes the commitment that Check was given, if all its signatures are valid. The peer is then owed our Revocation.
+func (s *State) Accept() error {
+	d := s.checking
+	s.checking = nil
+	defer d.release()
+	next := d.next
+	if next != (commitment{number: s.held.number + 1, cut: s.nextHeld()}) {
+		panic(errors.New("a channel has moved on while its signatures were checked"))
+	}
+	if err := d.template.Verdict(d.on); err != nil {
 		return fmt.Errorf("commitment %d: %w", next.number, err)
 	}
-	prefetch.Value(d) // Other channels and the curve have had the cache.
 	s.held, s.local = next, points{current: s.local.next, next: d.point}
 	s.terms.announce(next.number + 1)
 	s.signedIDs.peer, s.revokedLast = s.nextIDs.peer, true

@@ -119,6 +119,8 @@ type State struct {
 	spare *Funding
 	// sigs are the peer's for the commitment that we hold.
 	sigs []Signatures
+	// checking is nil except between Check and Accept.
+	checking *draft
 	// sigFundings is for sigsEdition. Only addSigs and dropSigs change the length of sigs.
 	sigFundings uint64
 
