@@ -3,12 +3,19 @@ package codec
 import (
 	"encoding/binary"
 	"reflect"
+	"slices"
 )
 
 // Unpacker is Unpack for a caller that reads many messages, and is done with each before the next.
 type Unpacker struct {
 	walker Walker
-	values map[uint16]Flat
+	// values has one of each type that it has read. They are few.
+	values []taggedFlat
+}
+
+type taggedFlat struct {
+	tag   uint16
+	value Flat
 }
 
 // Unpack allocates next to nothing for a Flat: the value is overwritten by the next of its type, and its
@@ -18,17 +25,15 @@ func (u *Unpacker) Unpack(data []byte) (any, error) {
 		return Unpack(data)
 	}
 	tag := binary.BigEndian.Uint16(data)
-	v := u.values[tag]
-	if v == nil {
+	at := slices.IndexFunc(u.values, func(v taggedFlat) bool { return v.tag == tag })
+	if at < 0 {
 		first, err := Unpack(data)
 		if flat, ok := first.(Flat); ok {
-			if u.values == nil {
-				u.values = map[uint16]Flat{}
-			}
-			u.values[tag] = flat
+			u.values = append(u.values, taggedFlat{tag, flat})
 		}
 		return first, err
 	}
+	v := u.values[at].value
 	body, err := inNewestFormat(data[2:], v)
 	if err != nil {
 		return nil, err

@@ -1,9 +1,10 @@
 package slot
 
 import (
-	"crypto/sha256"
 	"encoding/binary"
 	"slices"
+
+	"harborlane.example/spliced/internal/crypto/hashes"
 )
 
 // Layout is the number of shards that a node was founded with, which decides the slot of every key for good.
@@ -16,7 +17,7 @@ func (l Layout) width() int { return Count / int(l) }
 
 // OfKey returns the slot of a node id, a payment hash or an idempotency key.
 func (l Layout) OfKey(key []byte) Slot {
-	sum := sha256.Sum256(key)
+	sum := hashes.SHA256(key)
 	n := binary.BigEndian.Uint32(sum[:])
 	return l.within(int(n%uint32(l)), uint64(n/uint32(l)))
 }

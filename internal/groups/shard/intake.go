@@ -40,12 +40,17 @@ func (a arrival) work() (n int) {
 	return n
 }
 
-func (a arrival) urgent() bool { return a.peer != nil && a.peer.negotiating() }
+func (a arrival) urgent() bool {
+	return a.peer != nil && (slices.ContainsFunc(a.peer.channels, func(e *entry) bool { return e.wasNegotiating }) || a.peer.asksToSplice())
+}
 
 // negotiating reports whether a splice is being negotiated with a peer, or will be once its input is read.
 func (r *remote) negotiating() bool {
-	return slices.ContainsFunc(r.channels, func(e *entry) bool { return e.Splicer.Negotiating() }) ||
-		slices.ContainsFunc(r.unread, func(e *peer.Received) bool { return slices.ContainsFunc(e.Messages, beginsSplice) })
+	return slices.ContainsFunc(r.channels, func(e *entry) bool { return e.Splicer.Negotiating() }) || r.asksToSplice()
+}
+
+func (r *remote) asksToSplice() bool {
+	return slices.ContainsFunc(r.unread, func(e *peer.Received) bool { return slices.ContainsFunc(e.Messages, beginsSplice) })
 }
 
 func beginsSplice(m lnwire.Message) bool {

@@ -25,6 +25,8 @@ type entry struct {
 	isWaiting, gone       bool
 	isActive, isPaused    bool
 	isEnrolled, isEvicted bool
+	// wasNegotiating is as of the last saving. It spares a shard that is behind the loading of channels that it will not read.
+	wasNegotiating bool
 	// warmedIn is the shard's stay in the cache in which the channel was last loaded into it.
 	warmedIn uint32
 	timer    booking

@@ -30,6 +30,7 @@ import (
 	"harborlane.example/spliced/internal/protocol/recovery/losthtlcs"
 	"harborlane.example/spliced/internal/protocol/recovery/restore"
 	"harborlane.example/spliced/internal/protocol/switchkit"
+	"harborlane.example/spliced/internal/sys/flatmap"
 )
 
 // Channels is the shard's channels. The Switch calls it from inside any of its own methods, so it
@@ -123,7 +124,7 @@ type Switch struct {
 	// signedUpdates has the signatures of recent failures' channel_updates, by what they sign.
 	signedUpdates map[[32]byte]curve.Signature
 	// offeredAt times the forwards in flight, for the Meter.
-	offeredAt map[switchkit.IncomingID]time.Time
+	offeredAt flatmap.Map[switchkit.IncomingID, time.Time]
 	// errands and rebuilds wait for PeelAgain, within one Step.
 	errands  []errand
 	rebuilds []*rebuild
@@ -144,7 +145,7 @@ func New(env group.Env, box *mail.Box, channels Channels, cfg Config) *Switch {
 	if cfg.PaidIn == nil {
 		cfg.PaidIn = func(ln.ShortID, ln.Msat, ln.Msat) {}
 	}
-	sw := &Switch{env: env, channels: channels, cfg: cfg, offeredAt: map[switchkit.IncomingID]time.Time{}}
+	sw := &Switch{env: env, channels: channels, cfg: cfg}
 	sw.shard = switchkit.New(switchkit.Config{
 		Env: env, Box: box, Slots: cfg.Slots, Channels: channels, Ring: cfg.Ring, Log: cfg.Log, Hub: cfg.Hub, Replicated: cfg.Replicated,
 		Receive: sw.Receive, Unbooked: func(id htlc.PaymentID) ln.Msat { return sw.payer.UnbookedOf(id) },
@@ -218,6 +219,6 @@ func (sw *Switch) Block(height int32) {
 func (sw *Switch) Release() {
 	sw.Invoices.Release()
 	sw.Payments.Release()
-	clear(sw.offeredAt) // It does not say which channels the forwards went to.
+	sw.offeredAt.Clear() // It does not say which channels the forwards went to.
 	sw.payer.Keep(func(id htlc.PaymentID) bool { return sw.shard.ShardOfPayment(id) == sw.env.Self() })
 }

@@ -105,11 +105,13 @@ func (d *combDigits) set(lane int, of ladder, v modular.Int) {
 	}
 	top, entries := uint(of.window-1)%64, uint64(of.multiples())
 	for first := 0; first < of.windows; first += 8 {
-		var columns [2]uint64 // each has eight teeth of a column in each byte
-		for t, row := range rows[:of.window] {
-			columns[t/8] |= bitsToBytes[byte(row>>first)] << (t % 8)
+		var low, high uint64 // each has eight teeth of a column in each byte
+		for t := range min(of.window, 8) {
+			low |= bitsToBytes[byte(rows[t]>>(first%64))] << (t % 8)
 		}
-		low, high := columns[0], columns[1]
+		for t := 8; t < min(of.window, largeTeeth); t++ {
+			high |= bitsToBytes[byte(rows[t]>>(first%64))] << (t % 8)
+		}
 		for c := first; c < min(first+8, of.windows); c++ {
 			bits := low&0xff | high&0xff<<8
 			positive := bits >> top & 1
