@@ -25,8 +25,8 @@ const (
 const (
 	// JointMail stores all of a Step's letters and counters in one row.
 	JointMail Feature = 10
-	// AllowedRows stores a change of only a channel's allowance in a small row of its own.
-	AllowedRows Feature = 10
+	// FeeRows stores a change of only a channel's allowance or fee floor in a small row of its own.
+	FeeRows Feature = 10
 )
 
 // Balancing.

@@ -100,8 +100,8 @@ type Channel struct {
 	turn    time.Time
 	unsaved unsaved
 	// savedSlow is for the slow state and the splice that the store has.
-	savedSlow     digests
-	hasAllowedRow bool
+	savedSlow digests
+	hasFeeRow bool
 	// savedActivity is what the store has of Activity.
 	Activity, savedActivity Activity
 	events                  []events.Event

@@ -30,12 +30,12 @@ func (c *Channel) compareWithStore() error {
 		frozen, monitor = codec.Marshal(r.frozen), r.monitor.State()
 	}
 	store, slow := c.env.Store, c.slowState
-	if loaded.hasAllowedRow {
-		slow.Fees.Allowed = codec.Stored[slowState](store.Get(c.key(slowKind))).Fees.Allowed
+	if loaded.hasFeeRow {
+		slow.setFeeRow(codec.Stored[slowState](store.Get(c.key(slowKind))).feeRow())
 	}
 	switch {
-	case loaded.Fees.Allowed != c.Fees.Allowed || loaded.hasAllowedRow != c.hasAllowedRow:
-		return errors.New("its allowance")
+	case loaded.feeRow() != c.feeRow() || loaded.hasFeeRow != c.hasFeeRow:
+		return errors.New("its allowance or its fee floor")
 	case !bytes.Equal(store.Get(c.key(slowKind)), codec.Marshal(&slow)):
 		return errors.New(describeChange(&c.slowState, &loaded.slowState))
 	case !bytes.Equal(store.Get(c.key(spliceKind)), c.Splicer.Encode()):

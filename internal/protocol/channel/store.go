@@ -20,7 +20,7 @@ const (
 	slowKind     = 'b'
 	spliceKind   = 'c'
 	activityKind = 'd'
-	allowedKind  = 'e'
+	feeKind      = 'e'
 	frozenKind   = 'x'
 	monitorKind  = onchain.StateKind
 )
@@ -34,21 +34,31 @@ type unsaved struct {
 // digests sum up what a channel's slow state and its splice hold. That of no splice is zero.
 type digests struct {
 	slow, splice uint64
-	// allowed is left out of slow.
-	allowed allowedRow
+	// fees is left out of slow.
+	fees feeRow
 }
 
-// allowedRow takes the place of Fees.Allowed in the slow state's row, until that is next written. A rise in fees changes it on
-// all of a hub's channels at once, just when the hub has least time for their large rows.
-type allowedRow struct{ Outputs uint16 }
+// feeRow takes the place of those fields in the slow state's row, until that is next written. A rise in fees changes them on
+// all of a hub's channels at once, just when the hub and its peers have least time for their large rows.
+type feeRow struct {
+	Allowed  uint16
+	FeeFloor ln.FeeRate
+}
 
-func (r *allowedRow) Walk(w *codec.Walker) { codec.Number(w, &r.Outputs) }
+func (r *feeRow) Walk(w *codec.Walker) {
+	codec.Number(w, &r.Allowed)
+	codec.Number(w, &r.FeeFloor)
+}
+
+func (s *slowState) feeRow() feeRow { return feeRow{s.Fees.Allowed, s.Fees.FeeFloor} }
+
+func (s *slowState) setFeeRow(r feeRow) { s.Fees.Allowed, s.Fees.FeeFloor = r.Allowed, r.FeeFloor }
 
 func (c *Channel) digest() digests {
-	d := digests{splice: c.Splicer.Digest(&c.env.digester), allowed: allowedRow{c.Fees.Allowed}}
-	c.Fees.Allowed = 0
+	d := digests{splice: c.Splicer.Digest(&c.env.digester), fees: c.feeRow()}
+	c.setFeeRow(feeRow{})
 	d.slow = c.env.digester.Digest(&c.slowState)
-	c.Fees.Allowed = d.allowed.Outputs
+	c.setFeeRow(d.fees)
 	return d
 }
 
@@ -65,7 +75,7 @@ func (c *Channel) prefix(table string) []byte {
 
 func (c *Channel) key(kind byte) []byte { return append(c.prefix(keyspace.Channels), kind) }
 
-// Save writes what has changed. It reports whether anything but a payment or an allowance changed the View.
+// Save writes what has changed. It reports whether anything but a payment or its feeRow changed the View.
 func (c *Channel) Save() (viewChanged bool) {
 	if !c.Stored() {
 		return false
@@ -80,16 +90,16 @@ func (c *Channel) Save() (viewChanged bool) {
 		c.archive()
 		return u.view || slowChanged
 	}
-	switch allowed := digest.allowed != was.allowed; {
-	case digest.slow != was.slow || allowed && !format.Has(format.AllowedRows):
+	switch fees := digest.fees != was.fees; {
+	case digest.slow != was.slow || fees && !format.Has(format.FeeRows):
 		store.Put(c.key(slowKind), codec.Marshal(&c.slowState))
-		if c.hasAllowedRow {
-			c.hasAllowedRow = false
-			store.Delete(c.key(allowedKind))
+		if c.hasFeeRow {
+			c.hasFeeRow = false
+			store.Delete(c.key(feeKind))
 		}
-	case allowed:
-		c.hasAllowedRow = true
-		store.Put(c.key(allowedKind), c.env.walker.Flatten(&c.savedSlow.allowed))
+	case fees:
+		c.hasFeeRow = true
+		store.Put(c.key(feeKind), c.env.walker.Flatten(&c.savedSlow.fees))
 	}
 	switch {
 	case digest.splice == was.splice:
@@ -152,9 +162,10 @@ func Decode(env *Env, alias ln.ShortID) *Channel {
 		case activityKind:
 			codec.StoredIn(value, &c.Activity)
 			c.savedActivity = c.Activity
-		case allowedKind:
-			codec.StoredIn(value, &c.savedSlow.allowed)
-			c.Fees.Allowed, c.hasAllowedRow = c.savedSlow.allowed.Outputs, true
+		case feeKind:
+			codec.StoredIn(value, &c.savedSlow.fees)
+			c.setFeeRow(c.savedSlow.fees)
+			c.hasFeeRow = true
 		case frozenKind: // sorts before the Monitor's state
 			r := c.resolver()
 			r.frozen = codec.Stored[onchain.Snapshot](value)

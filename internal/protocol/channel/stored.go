@@ -13,7 +13,7 @@ func init() {
 	keyspace.DeclareKind(keyspace.Channels, slowKind, new(slowState))
 	keyspace.DeclareKind(keyspace.Channels, spliceKind, new(splicing.Record))
 	keyspace.DeclareKind(keyspace.Channels, activityKind, new(Activity))
-	keyspace.DeclareKind(keyspace.Channels, allowedKind, new(allowedRow))
+	keyspace.DeclareKind(keyspace.Channels, feeKind, new(feeRow))
 	keyspace.DeclareKind(keyspace.Channels, frozenKind, new(onchain.Snapshot))
 	keyspace.Declare(keyspace.ClosedChannels, new(op.Channel))
 	keyspace.Declare(keyspace.PenaltyHistory, new(pastRow))
