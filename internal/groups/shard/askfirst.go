@@ -8,14 +8,16 @@ import (
 )
 
 // An HTLC can be failed only after two commitments, and that is most of what a refused payment costs. So a payer that has met a
-// full channel is told to ask before each payment, as in overload, and is refused before it has sent anything.
+// full channel, or the end of its share of a limit, is told to ask before each payment, as in a deep overload. It is then
+// refused before it has sent anything.
 
 // fullRetryAfter is what such a payer is told to wait.
 const fullRetryAfter = 500 * time.Millisecond
 
 // askFirst takes the incoming channel of a forward that the switch has shed.
-func (s *admitter) askFirst(alias ln.ShortID) {
-	r := s.table.Get(alias).remote
+func (s *admitter) askFirst(alias ln.ShortID) { s.tellToAsk(s.table.Get(alias).remote) }
+
+func (s *admitter) tellToAsk(r *remote) {
 	// Another hub would not ask before its forwards.
 	if s.Coordinator && r.conn != nil && r.asks() && !r.conn.Init.Coordinator && !r.payer.asksFirst {
 		r.payer.asksFirst = true
@@ -23,9 +25,10 @@ func (s *admitter) askFirst(alias ln.ShortID) {
 	}
 }
 
-// nextIsFull reports whether to refuse a request for the channel that it names. The payer stops asking once no channel is full.
+// nextIsFull reports whether to refuse a request for the channel that it names. The payer stops asking once no channel is full,
+// and it is well within its share.
 func (s *admitter) nextIsFull(r *remote, m *lnwire.AdmissionRequest) bool {
-	if r.payer.asksFirst && !s.htlcSwitch.Shedding() {
+	if r.payer.asksFirst && !s.htlcSwitch.Shedding() && (s.status.Asking || r.payer.active < s.status.PerPeer/2) {
 		r.payer.asksFirst = false
 		r.conn.Send(&lnwire.Overload{Active: s.status.Asking})
 	}

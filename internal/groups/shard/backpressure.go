@@ -45,6 +45,9 @@ func (s *admitter) hold(r *remote) {
 	switch payments := s.allowed(r, p.waited); {
 	case s.Named.Has(r.id) || r.awaited():
 		s.grant(r, payments)
+		if payments < p.waited && !s.status.Asking {
+			s.tellToAsk(r)
+		}
 	case !s.status.Asking && p.uncommitted > 0 && payments == p.waited: // They have waited with those whose revocation is behind them.
 		s.grant(r, payments)
 	case !s.status.Asking:

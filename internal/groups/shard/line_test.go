@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"harborlane.example/spliced/internal/bolt/lnwire"
+	"harborlane.example/spliced/internal/contract/op"
 	"harborlane.example/spliced/internal/groups/shard/admission"
 	"harborlane.example/spliced/internal/lab/rig"
 )
@@ -73,4 +74,30 @@ func TestAPayerCannotSkipTheLineWithMoreThanItsShare(t *testing.T) {
 	h.Advance(admission.CountsFor)
 	modest.Succeeds()
 	h.Must(len(rig.Sent[*lnwire.UpdateFailHTLC](h.phone.Far.Out)) == 0, "its flood waits, and is not failed")
+}
+
+// Such a peer must be read, so whatever it sends beyond its share has to be failed.
+func TestAPayerThatIsAwaitedAndOverItsShareIsToldToAsk(t *testing.T) {
+	h := newHubWithALine(t)
+	h.fill()
+	h.payee.Hold(h.phone, 1000) // The payee is read at once, since it holds the blocker's payments.
+	h.Run()
+	for range 2 {
+		h.phone.Hold(h.payee, 1000)
+		h.Run()
+	}
+	failed := func() int { return len(rig.Sent[*lnwire.UpdateFailHTLC](h.phone.Far.Out)) }
+	for range 5 {
+		p := h.phone.Pay(h.payee, 1000)
+		h.Advance(50 * time.Millisecond)
+		p.Fails(op.Busy)
+	}
+	rig.Equal(h.World, "HTLCs that had to be failed", failed(), 1)
+	rig.Equal(h.World, "notices to others", len(rig.Sent[*lnwire.Overload](h.blocker.Far.Out)), 0)
+
+	h.Advance(admission.CountsFor)
+	p := h.phone.Pay(h.payee, 1000)
+	h.Advance(100 * time.Millisecond)
+	p.Succeeds()
+	rig.Equal(h.World, "notices", rig.Sent[*lnwire.Overload](h.phone.Far.Out), []*lnwire.Overload{{Active: true}, {}})
 }
