@@ -18,6 +18,8 @@ const (
 	// Any other queue may be a burst, such as a collection, which is over before a lead has moved. It earns leastStep after queuedRounds.
 	queuedRounds = 5 * second
 	leastStep    = 10
+	// One that uses under starvedUse times what the others do is past the help of a smaller share.
+	starvedUse = 0.4
 	// A step has shown its effect after stepRounds.
 	stepRounds = 3 * second
 	// A machine whose events wait under easyWait needs only one part in easyShare of its patience.
@@ -81,6 +83,12 @@ func (s *shortfall) observe(mine, usual Vitals) {
 	case s.handicap > 0 && mine.Wait < fullWait && max(s.clear, easyShare*s.easy) >= s.patience.rounds:
 		s.lower(leastStep)
 	}
+}
+
+// copes reports whether a machine has made up for its shortfall with a smaller share. Its events then cost more, in smaller batches,
+// so it would count as slow, and the others would get all its work.
+func (s *shortfall) copes(mine, usual Vitals) bool {
+	return s.handicap > 0 && s.handicap < mostHandicap && mine.Use >= starvedUse*usual.Use
 }
 
 func (s *shortfall) deniedStep() int {

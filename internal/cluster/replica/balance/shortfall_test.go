@@ -64,7 +64,8 @@ func (r *rush) measure(machine int, before []int) balance.Vitals {
 	wait := 0.003/(1.05-full) + r.backlog[machine]/6 // Batches grow with the load.
 	return balance.Vitals{
 		Wait: time.Duration(wait * float64(time.Second)), Use: r.cpu[machine] * math.Sqrt(full), Loading: arrived > 0,
-		Busy: 0.6 * full, EventCost: time.Duration(float64(50*time.Microsecond) / r.cpu[machine] / r.speed[machine]),
+		Busy: 0.6 * full, EventCost: time.Duration(float64(time.Millisecond) / max(shards, 1) / r.cpu[machine] / r.speed[machine]),
+		Lateness: time.Millisecond + time.Duration((1-r.cpu[machine])*float64(20*time.Millisecond)),
 	}
 }
 
@@ -103,6 +104,21 @@ func TestWorkLeavesAMachineThatIsDeniedItsCoresAndComesBackAfterTheRush(t *testi
 		r.run(20 * time.Second)
 		require.Zero(t, r.strays())
 	})
+}
+
+func TestAStarvedMachineStillGivesUpAllItsLeads(t *testing.T) {
+	eachRush(t, 0.3, func(t *testing.T, r *rush, victim int) {
+		r.cpu[victim] = 0.1
+		r.run(6 * time.Second)
+		require.Zero(t, r.strays()-r.homeOf(victim), "its leads and no others have moved")
+	})
+}
+
+func (r *rush) homeOf(machine int) (groups int) {
+	for _, g := range r.groups {
+		groups += oneIf(g.Home == machine)
+	}
+	return groups
 }
 
 func TestWorkComesBackWhileTheRushLasts(t *testing.T) {

@@ -69,8 +69,8 @@ const (
 )
 
 // symptom returns the part that is slow beside what is usual, and says by how much. A machine that is
-// suspect is held to half of each limit, or one that is just at a limit would come and go.
-func (v Vitals) symptom(usual Vitals, suspect bool) (part Part, why string) {
+// suspect is held to half of each limit, or one that is just at a limit would come and go. One that is coping has late timers for a known reason.
+func (v Vitals) symptom(usual Vitals, suspect, coping bool) (part Part, why string) {
 	exceeds := func(mine, usual, least time.Duration) bool {
 		if suspect {
 			least /= 2
@@ -80,7 +80,7 @@ func (v Vitals) symptom(usual Vitals, suspect bool) (part Part, why string) {
 	against := func(part Part, what string, mine, usual time.Duration) (Part, string) {
 		return part, fmt.Sprintf("%s %v, against %v on the others", what, rounded(mine), rounded(usual))
 	}
-	merelyLoaded := v.EventCost > 0 && v.EventCost < starvedRatio*usual.EventCost
+	merelyLoaded := coping || v.EventCost > 0 && v.EventCost < starvedRatio*usual.EventCost
 	switch {
 	case exceeds(v.Lateness, usual.Lateness, slowLateness) && !merelyLoaded:
 		return against(CPU, "it waits for a processor for", v.Lateness, usual.Lateness)
