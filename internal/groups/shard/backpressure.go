@@ -42,26 +42,21 @@ func (s *admitter) hold(r *remote) {
 		}
 		from = 0
 	}
-	switch payments := s.allowed(r, p.waited); {
+	payments := s.allowed(r, p.waited)
+	if payments < p.waited && !s.status.Asking {
+		s.tellToAsk(r)
+	}
+	switch {
+	case payments == 0:
 	case s.Named.Has(r.id) || r.awaited():
 		s.grant(r, payments)
-		if payments < p.waited && !s.status.Asking {
-			s.tellToAsk(r)
-		}
-	case !s.status.Asking && p.uncommitted > 0 && payments == p.waited: // They have waited with those whose revocation is behind them.
+	case !s.status.Asking && p.uncommitted > 0: // They have waited with those whose revocation is behind them.
 		s.grant(r, payments)
-	case !s.status.Asking:
-		s.joinLine(r, p.waited)
-	case payments == 0:
-	case p.active > 0 && s.status.Queueing: // Its payments in flight may need a revocation that comes after these.
+	case s.status.Asking && p.active > 0 && s.status.Queueing: // Its payments in flight may need a revocation that comes after these.
 	default:
-		s.joinLine(r, payments)
+		p.waiting = &admission.Request{Payments: payments, Sent: true}
+		s.request(r, p.waiting)
 	}
-}
-
-func (s *admitter) joinLine(r *remote, payments int) {
-	r.payer.waiting = &admission.Request{Payments: payments, Sent: true}
-	s.request(r, r.payer.waiting)
 }
 
 func (s *admitter) resume(r *remote) {

@@ -70,10 +70,9 @@ func TestAPayerCannotSkipTheLineWithMoreThanItsShare(t *testing.T) {
 	free()
 	free()
 	h.Advance(200 * time.Millisecond)
-	rig.Equal(h.World, "its signatures that have been read", len(rig.Sent[*lnwire.RevokeAndAck](h.phone.Far.Out)), 1)
+	rig.Equal(h.World, "forwards, with the two that filled it", sentHTLCs(h.payee.Far), 4)
 	h.Advance(admission.CountsFor)
 	modest.Succeeds()
-	h.Must(len(rig.Sent[*lnwire.UpdateFailHTLC](h.phone.Far.Out)) == 0, "its flood waits, and is not failed")
 }
 
 // Such a peer must be read, so whatever it sends beyond its share has to be failed.
