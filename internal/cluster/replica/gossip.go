@@ -106,7 +106,7 @@ type Door interface {
 	Bypassed() bool
 	// KeptOut reports whether a full network has kept callers out so lately.
 	KeptOut(within time.Duration) bool
-	// Wait returns how long the shards' events have lately been queued, or zero if there were none.
+	// Wait returns how long the shards' events have lately been queued, or zero if there were next to no payments.
 	Wait() time.Duration
 	// Map returns the newest map of slots among the groups that lead here, or nil if none does.
 	Map() *slot.Map

@@ -18,11 +18,13 @@ const (
 	// Any other queue may be a burst, such as a collection, which is over before a lead has moved. It earns leastStep after queuedRounds.
 	queuedRounds = 5 * second
 	leastStep    = 10
+	// A queue of under burstRounds does not keep a machine from taking its share back either.
+	burstRounds = 2 * second
 	// One that uses under starvedUse times what the others do is past the help of a smaller share.
 	starvedUse = 0.4
 	// A step has shown its effect after stepRounds.
 	stepRounds = 3 * second
-	// A machine whose events wait under easyWait needs only one part in easyShare of its patience.
+	// A machine whose events wait under easyWait, or half as long as the others', needs only one part in easyShare of its patience.
 	easyWait  = 10 * time.Millisecond
 	easyShare = 10
 )
@@ -35,7 +37,7 @@ type shortfall struct {
 	handicap int
 	// queued counts the rounds with a queue while others had room, less the rounds without.
 	queued int
-	// These count the rounds in a row: of being denied, with no queue, and with ease.
+	// These count the rounds in a row: of being denied, with no more queue than a burst's, and with ease.
 	denied, clear, easy int
 	// shares sums its Use over the others' in the denied rounds.
 	shares float64
@@ -70,8 +72,8 @@ func (s *shortfall) observe(mine, usual Vitals) {
 	} else {
 		s.shares += mine.Use / usual.Use
 	}
-	streak(&s.clear, mine.Wait <= queuedWait)
-	streak(&s.easy, mine.Wait < easyWait)
+	streak(&s.clear, s.queued < burstRounds)
+	streak(&s.easy, mine.Wait < max(easyWait, usual.Wait/2))
 	switch {
 	case s.resting > 0:
 	case s.denied >= deniedRounds && s.handicap == 0:
@@ -100,7 +102,7 @@ func (s *shortfall) raise(step int, mine Vitals) {
 		s.patience.fail()
 	}
 	s.handicap, s.trying, s.wait = min(s.handicap+step, mostHandicap), false, mine.Wait
-	s.queued, s.denied, s.shares, s.resting = 0, 0, 0, stepRounds
+	s.queued, s.denied, s.clear, s.easy, s.shares, s.resting = 0, 0, 0, 0, 0, stepRounds
 }
 
 func (s *shortfall) lower(step int) {

@@ -126,8 +126,12 @@ func TestWorkComesBackWhileTheRushLasts(t *testing.T) {
 		r.cpu[victim] = 0.7
 		r.run(20 * time.Second)
 		require.Positive(t, r.strays())
-		r.cpu[victim] = 1
-		r.run(45 * time.Second)
+		for range 9 { // Collections go on.
+			r.cpu[victim] = 0.01
+			r.run(balance.Round)
+			r.cpu[victim] = 1
+			r.run(5 * time.Second)
+		}
 		require.Zero(t, r.strays())
 	})
 }

@@ -55,3 +55,14 @@ func TestNobodyIsSentAwayForLongInAStormOfReconnections(t *testing.T) {
 		require.LessOrEqual(t, status.RetryAfter, stormRetry)
 	}
 }
+
+func TestAWaitWithoutPaymentsIsNoReasonToMoveAShard(t *testing.T) {
+	for arrived, want := range map[int]time.Duration{0: 0, 50: 50 * time.Millisecond} {
+		c, now := new(Controller), epoch
+		for client := c.Join(); now.Before(epoch.Add(2 * second)); now = now.Add(periodLength) {
+			client.Exchange(now, Report{Arrived: arrived, Probes: 1, Waited: 50 * time.Millisecond})
+		}
+		assert.Equal(t, want, c.Wait(now))
+		assert.Zero(t, c.Wait(now.Add(time.Minute)), "it leads nothing any more")
+	}
+}

@@ -97,11 +97,11 @@ func (c *Controller) Figures() (limit int, refused uint64) {
 }
 
 // Wait returns how long events were queued in the last half second, on average, with a payment's wait in line spread
-// over its passes. It is zero if no shard has had any.
+// over its passes. It is zero unless there are payments to speak of, since only those are helped by moving a shard.
 func (c *Controller) Wait(now time.Time) time.Duration {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if now.Sub(c.limiter.period.began).Abs() > CountsFor {
+	if now.Sub(c.limiter.period.began).Abs() > CountsFor || c.limiter.worked == 0 {
 		return 0
 	}
 	return mean(c.limiter.waits[:standingPeriods/2]) + c.queue.line(now).waited/passes
