@@ -2,7 +2,7 @@
 
 This replaced the [share of payments](rationing.md) in b48dbb1c. The [manual](../docs/payments.md#overload) describes the result.
 
-How the limit is steered has since [changed](littles-law.md).
+How the limit is steered has since [changed](littles-law.md), and payers are now told to ask only [when a line will not do](the-cliff.md).
 
 ## The problem
 
