@@ -16,6 +16,6 @@ func TestHashingACommitmentAllocatesNothing(t *testing.T) {
 	require.Zero(t, testing.AllocsPerRun(5, func() {
 		template.htlcs, template.scripts = template.htlcs[:0], template.scripts[:0]
 		template.addHTLCs(r.spec.HTLCs, len(r.spec.HTLCs), [20]byte{})
-		template.digests(&r.fundings[0], &template.layout, func(int, [32]byte) {})
+		template.digests(&r.fundings[0])
 	}))
 }

@@ -261,9 +261,8 @@ func BenchmarkRound(b *testing.B) {
 		run("sign", func() { r.sign() })
 		run("verify", func() { _ = r.verify(sigs) })
 		run("digests", func() {
-			var l layout
 			for i := range r.fundings {
-				template.digests(&r.fundings[i], &l, func(int, [32]byte) {})
+				template.digests(&r.fundings[i])
 			}
 		})
 	}

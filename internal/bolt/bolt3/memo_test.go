@@ -31,6 +31,7 @@ func TestMemosAndReusedMemoryChangeNoCommitment(t *testing.T) {
 }
 
 func allDigests(t *Template, f Funding) (all [][32]byte) {
-	t.digests(&f, &t.layout, func(_ int, hash [32]byte) { all = append(all, hash) })
+	commitment, htlcs := t.digests(&f)
+	all = append(append(all, commitment), htlcs...)
 	return all
 }

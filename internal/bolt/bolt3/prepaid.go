@@ -56,16 +56,17 @@ func (t *Template) numberPrepaid() {
 	}
 }
 
-func (t *Template) prepaidDigest(h *htlcOutput, at wire.OutPoint) [32]byte {
+// appendPrepaid writes what is signed of the HTLC's prepaid transaction.
+func (h *htlcOutput) appendPrepaid(buf []byte, at *wire.OutPoint) []byte {
 	all := covered{
 		version:   txVersion,
-		prevouts:  hashes.Double(appendOutPoint(make([]byte, 0, 36), at)),
+		prevouts:  hashes.Double(appendOutPoint(make([]byte, 0, 36), *at)),
 		sequences: h.sequenceHash(),
-		outputs:   t.secondOutputs(h.amount - h.fee),
+		outputs:   h.prepaidOutputs,
 		lockTime:  h.lockTime,
 		hashType:  txscript.SigHashAll,
 	}
-	return all.digest(at, h.sequence, h.witnessScript, h.amount)
+	return all.appendSigned(buf, at, h.sequence, h.witnessScript, h.amount)
 }
 
 // PrepaidTx returns the owner's unsigned prepaid transaction for the HTLC at that output.

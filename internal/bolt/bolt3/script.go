@@ -62,6 +62,12 @@ func payTo(witnessScript []byte) scriptOutput {
 	return out
 }
 
+// queuePayTo is payTo for a script that was appended to the queue's text.
+func queuePayTo(q *hashes.Queue, out *scriptOutput, text []byte) {
+	out[0], out[1] = txscript.OP_0, txscript.OP_DATA_32
+	q.SHA256((*[32]byte)(out[2:]), text)
+}
+
 // ScriptOutput returns the P2WSH output script for a witness script.
 func ScriptOutput(witnessScript []byte) []byte {
 	out := payTo(witnessScript)

@@ -2,6 +2,7 @@ package bolt3
 
 import (
 	"encoding/binary"
+	"slices"
 
 	"github.com/btcsuite/btcd/txscript/v2"
 	"github.com/btcsuite/btcd/wire/v2"
@@ -12,8 +13,15 @@ import (
 
 var le = binary.LittleEndian
 
+// appendHash is append without a call to memmove.
+func appendHash(buf []byte, hash *[32]byte) []byte {
+	buf = slices.Grow(buf, len(hash))[:len(buf)+len(hash)]
+	*(*[32]byte)(buf[len(buf)-len(hash):]) = *hash
+	return buf
+}
+
 func appendOutPoint(buf []byte, o wire.OutPoint) []byte {
-	return le.AppendUint32(append(buf, o.Hash[:]...), o.Index)
+	return le.AppendUint32(appendHash(buf, (*[32]byte)(&o.Hash)), o.Index)
 }
 
 // appendCount writes Bitcoin's variable-length integer.
@@ -44,12 +52,17 @@ type covered struct {
 }
 
 func (c *covered) digest(spent wire.OutPoint, sequence uint32, scriptCode []byte, amount ln.Sat) [32]byte {
-	buf := le.AppendUint32(make([]byte, 0, 384), uint32(c.version))
-	buf = append(append(buf, c.prevouts[:]...), c.sequences[:]...)
-	buf = appendScript(appendOutPoint(buf, spent), scriptCode)
+	return hashes.Double(c.appendSigned(make([]byte, 0, 384), &spent, sequence, scriptCode, amount))
+}
+
+// appendSigned writes what the digest is of.
+func (c *covered) appendSigned(buf []byte, spent *wire.OutPoint, sequence uint32, scriptCode []byte, amount ln.Sat) []byte {
+	buf = le.AppendUint32(buf, uint32(c.version))
+	buf = appendHash(appendHash(buf, &c.prevouts), &c.sequences)
+	buf = appendScript(appendOutPoint(buf, *spent), scriptCode)
 	buf = le.AppendUint32(le.AppendUint64(buf, uint64(amount)), sequence)
-	buf = le.AppendUint32(append(buf, c.outputs[:]...), c.lockTime)
-	return hashes.Double(le.AppendUint32(buf, uint32(c.hashType)))
+	buf = le.AppendUint32(appendHash(buf, &c.outputs), c.lockTime)
+	return le.AppendUint32(buf, uint32(c.hashType))
 }
 
 // Hasher computes the SIGHASH_ALL digests of a transaction's segwit version 0 inputs, each in

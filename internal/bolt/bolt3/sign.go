@@ -2,13 +2,13 @@ package bolt3
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/btcsuite/btcd/txscript/v2"
 	"github.com/btcsuite/btcd/wire/v2"
 
 	"harborlane.example/spliced/internal/base/ln"
 	"harborlane.example/spliced/internal/crypto/curve"
-	"harborlane.example/spliced/internal/crypto/hashes"
 )
 
 const (
@@ -26,40 +26,38 @@ type Sigs struct {
 	HTLCs  []curve.Signature // in output order, and then those of the prepaid transactions
 }
 
-// digests calls visit with each hash that the other side signs for one funding: with -1 for the
-// commitment, then with the position of each HTLC signature. It builds no transaction.
-func (t *Template) digests(f *Funding, l *layout, visit func(htlc int, hash [32]byte)) {
+// digests returns the hashes that the other side signs for one funding: that of the commitment, and one for each HTLC
+// signature. They are valid until the next call. It builds no transaction.
+func (t *Template) digests(f *Funding) (commitment [32]byte, htlcs [][32]byte) {
+	l, q := &t.layout, &t.queue
 	t.lay(f, l)
-	sequence := le.AppendUint32(make([]byte, 0, 4), t.sequence)
-	all := covered{
-		version:   txVersion,
-		prevouts:  l.prevouts,
-		sequences: hashes.Double(sequence),
-		outputs:   hashes.Double(l.outputs),
-		lockTime:  t.lockTime,
-		hashType:  txscript.SigHashAll,
+	l.all = covered{version: txVersion, prevouts: l.prevouts, lockTime: t.lockTime, hashType: txscript.SigHashAll}
+	q.Double(&l.all.outputs, append(q.Text(), l.outputs...))
+	if t.htlcSigs > 0 {
+		tx := appendCount(le.AppendUint32(q.Text(), txVersion), 1)
+		tx = le.AppendUint32(appendScript(appendOutPoint(tx, f.OutPoint), nil), t.sequence)
+		q.Double(&l.txid, le.AppendUint32(append(appendCount(tx, l.count), l.outputs...), t.lockTime))
 	}
-	var room scriptRoom
-	visit(-1, all.digest(f.OutPoint, t.sequence, room.start().funding(f.OwnerKey, f.OtherKey), f.Capacity))
-	if t.htlcSigs == 0 {
-		return
-	}
+	q.Flush()
 
-	l.tx = appendCount(le.AppendUint32(l.tx[:0], txVersion), 1)
-	l.tx = append(appendScript(appendOutPoint(l.tx, f.OutPoint), nil), sequence...)
-	l.tx = le.AppendUint32(append(appendCount(l.tx, l.count), l.outputs...), t.lockTime)
-	txid := hashes.Double(l.tx)
+	l.digests = slices.Grow(l.digests[:0], 1+t.htlcSigs)[:1+t.htlcSigs]
+	l.all.sequences, htlcs = t.sequenceHash, l.digests[1:]
+	var room scriptRoom
+	q.Double(&l.digests[0], l.all.appendSigned(q.Text(), &f.OutPoint, t.sequence, room.start().funding(f.OwnerKey, f.OtherKey), f.Capacity))
 	for i := range t.htlcs {
-		h, at := &t.htlcs[i], wire.OutPoint{Hash: txid, Index: l.htlcAt[i]}
+		h := &t.htlcs[i]
 		if h.sig == NoSig {
 			continue
 		}
+		at := wire.OutPoint{Hash: l.txid, Index: l.htlcAt[i]}
 		second := covered{version: txVersion, outputs: h.secondOutputs, lockTime: h.lockTime, hashType: HTLCHashType}
-		visit(h.sig, second.digest(at, h.sequence, h.witnessScript, h.amount))
+		q.Double(&htlcs[h.sig], second.appendSigned(q.Text(), &at, h.sequence, h.witnessScript, h.amount))
 		if h.prepaidSig != 0 {
-			visit(h.prepaidSig, t.prepaidDigest(h, at))
+			q.Double(&htlcs[h.prepaidSig], h.appendPrepaid(q.Text(), &at))
 		}
 	}
+	q.Flush()
+	return l.digests[0], htlcs
 }
 
 // Sign signs the commitment and its HTLC transactions on each funding, as the other side.
@@ -94,14 +92,11 @@ func (t *Template) QueueSign(b *curve.Batch, fundings []Funding, fundingKeys []c
 		if t.htlcSigs > 0 {
 			htlcs = t.sigs.Make(t.htlcSigs)
 		}
-		commit := place(i, htlcs)
-		t.digests(&fundings[i], &t.layout, func(htlc int, hash [32]byte) {
-			if htlc < 0 {
-				b.Sign(fundingKeys[i], hash, commit)
-			} else {
-				b.Sign(htlcKey, hash, &htlcs[htlc])
-			}
-		})
+		commitment, digests := t.digests(&fundings[i])
+		b.Sign(fundingKeys[i], commitment, place(i, htlcs))
+		for n := range digests {
+			b.Sign(htlcKey, digests[n], &htlcs[n])
+		}
 	}
 	t.releaseLists()
 }
@@ -131,14 +126,11 @@ func (t *Template) QueueVerify(b *curve.Batch, fundings []Funding, sigs []Sigs) 
 	each := 1 + t.htlcSigs
 	t.valid = append(t.valid[:0], make([]bool, each*len(fundings))...)
 	for i := range fundings {
-		t.digests(&fundings[i], &t.layout, func(htlc int, hash [32]byte) {
-			ok := &t.valid[i*each+1+htlc]
-			if htlc < 0 {
-				b.VerifyRecurring(fundings[i].OtherKey, hash, sigs[i].Commit, ok)
-			} else {
-				b.VerifyDerived(t.keys.OtherHTLC, t.otherHTLCBase, t.otherHTLCTweak, hash, sigs[i].HTLCs[htlc], ok)
-			}
-		})
+		commitment, digests := t.digests(&fundings[i])
+		b.VerifyRecurring(fundings[i].OtherKey, commitment, sigs[i].Commit, &t.valid[i*each])
+		for n := range digests {
+			b.VerifyDerived(t.keys.OtherHTLC, t.otherHTLCBase, t.otherHTLCTweak, digests[n], sigs[i].HTLCs[n], &t.valid[i*each+1+n])
+		}
 	}
 	t.releaseLists()
 	return nil

@@ -97,10 +97,13 @@ type Template struct {
 
 // lists is the part of a Template that grows with the HTLCs.
 type lists struct {
-	htlcs   []htlcOutput // in transaction order
-	scripts script       // their witness scripts
-	layout  layout
-	sigs    slab.Of[curve.Signature] // those that Sign gives away
+	htlcs        []htlcOutput // in transaction order
+	scripts      script       // their witness scripts
+	ranks        []rank
+	layout       layout
+	queue        hashes.Queue
+	sequenceHash [32]byte
+	sigs         slab.Of[curve.Signature] // those that Sign gives away
 }
 
 var spareLists = sync.Pool{New: func() any { return new(lists) }}
@@ -131,9 +134,10 @@ type htlcOutput struct {
 	expiry, lockTime uint32
 	sequence         uint32
 	witnessScript    []byte
-	secondOutputs    [32]byte // hashed, of the HTLC transaction
-	fee              ln.Sat
-	sig, prepaidSig  int
+	// These are the hashed outputs of the HTLC transaction and of the prepaid one.
+	secondOutputs, prepaidOutputs [32]byte
+	fee                           ln.Sat
+	sig, prepaidSig               int
 }
 
 // NewTemplate derives the keys and scripts. It waits on b.
@@ -170,11 +174,14 @@ func (t *Template) Derive(b *curve.Batch, s Spec) {
 	t.sequence = sequenceTag<<24 | uint32(obscured>>24)&low24
 	t.lockTime = lockTimeTag<<24 | uint32(obscured)&low24
 	t.cost = Cost(s.FeeRate, untrimmed)
-	var room scriptRoom
-	t.toOwner, t.toOther = payTo(room.start().delayed(&t.keys, s.Owner.Delay)), toOther
+	q := &t.queue
+	t.toOther = toOther
+	queuePayTo(q, &t.toOwner, script(q.Text()).delayed(&t.keys, s.Owner.Delay))
 	if untrimmed > 0 {
 		t.addHTLCs(s.HTLCs, untrimmed, memo.revocationKeyHash(&t.keys, s.OwnerOpened))
 	}
+	q.Double(&t.sequenceHash, le.AppendUint32(q.Text(), t.sequence))
+	q.Flush()
 }
 
 func (t *Template) deriveKeys(b *curve.Batch, s *Spec, forHTLCs bool) {
@@ -192,39 +199,71 @@ func (t *Template) deriveKeys(b *curve.Batch, s *Spec, forHTLCs bool) {
 	prefetch.Room(t.valid)
 }
 
-// secondOutputs hashes the one output of an HTLC transaction.
-func (t *Template) secondOutputs(amount ln.Sat) [32]byte {
-	return hashes.Double(appendOutput(make([]byte, 0, outputSize), amount, t.toOwner[:]))
+// queueSecondOutputs hashes the one output of an HTLC transaction.
+func (t *Template) queueSecondOutputs(out *[32]byte, amount ln.Sat) {
+	t.queue.Double(out, appendOutput(t.queue.Text(), amount, t.toOwner[:]))
 }
 
+// addHTLCs leaves some hashes in the queue.
 func (t *Template) addHTLCs(htlcs []HTLC, untrimmed int, revocationKeyHash [20]byte) {
 	t.htlcs, t.scripts = slices.Grow(t.htlcs, untrimmed), slices.Grow(t.scripts, untrimmed*MaxScript)
-	for i := range htlcs {
-		h, start := &htlcs[i], len(t.scripts)
-		if t.owner.Trims(h.Amount) {
-			continue
-		}
+	tied := t.rank(htlcs)
+	for _, ranked := range t.ranks {
+		h, start := &htlcs[ranked.index], len(t.scripts)
 		t.scripts = t.scripts.htlc(&t.keys, revocationKeyHash, h)
-		out := htlcOutput{
-			output:        output{h.Amount.Sat(), payTo(t.scripts[start:])},
-			index:         i,
+		t.htlcs = append(t.htlcs, htlcOutput{
+			output:        output{amount: ranked.amount},
+			index:         ranked.index,
 			expiry:        h.Expiry,
 			lockTime:      h.LockTime(),
 			sequence:      h.sequence(),
 			witnessScript: t.scripts[start:],
 			sig:           NoSig,
-		}
+		})
+		out := &t.htlcs[len(t.htlcs)-1]
 		if h.HasSecondStage() {
-			out.sig, out.fee, out.secondOutputs = 0, h.Fee, t.secondOutputs(h.Amount.Sat())
+			out.sig, out.fee = 0, h.Fee
 		}
-		t.htlcs = append(t.htlcs, out)
+		queuePayTo(&t.queue, &out.script, append(t.queue.Text(), out.witnessScript...))
 	}
-	slices.SortFunc(t.htlcs, func(a, b htlcOutput) int {
-		return cmp.Or(a.compare(&b.output), cmp.Compare(a.expiry, b.expiry), cmp.Compare(a.sequence, b.sequence),
-			cmp.Compare(a.fee, b.fee), cmp.Compare(a.index, b.index))
-	})
+	t.queue.Flush()
+	if tied {
+		slices.SortFunc(t.htlcs, func(a, b htlcOutput) int {
+			return cmp.Or(a.compare(&b.output), cmp.Compare(a.expiry, b.expiry), cmp.Compare(a.sequence, b.sequence),
+				cmp.Compare(a.fee, b.fee), cmp.Compare(a.index, b.index))
+		})
+	}
 	t.numberSigs()
 	t.numberPrepaid()
+	for i := range t.htlcs {
+		h := &t.htlcs[i]
+		if h.sig != NoSig {
+			t.queueSecondOutputs(&h.secondOutputs, h.amount)
+		}
+		if h.prepaidSig != 0 {
+			t.queueSecondOutputs(&h.prepaidOutputs, h.amount-h.fee)
+		}
+	}
+}
+
+type rank struct {
+	amount ln.Sat
+	index  int // in Spec.HTLCs
+}
+
+// rank sorts the untrimmed HTLCs by amount, and reports whether any two have the same. If not, that is their order as outputs.
+func (t *Template) rank(htlcs []HTLC) (tied bool) {
+	t.ranks = t.ranks[:0]
+	for i := range htlcs {
+		if amount := htlcs[i].Amount; !t.owner.Trims(amount) {
+			t.ranks = append(t.ranks, rank{amount.Sat(), i})
+		}
+	}
+	slices.SortFunc(t.ranks, func(a, b rank) int { return cmp.Compare(a.amount, b.amount) })
+	for i := 1; i < len(t.ranks); i++ {
+		tied = tied || t.ranks[i-1].amount == t.ranks[i].amount
+	}
+	return tied
 }
 
 // NoSig is the index of the signature for an HTLC that has no second stage.
@@ -296,8 +335,11 @@ type layout struct {
 	prevouts [32]byte // hashed
 	count    int
 	outputs  []byte   // serialized, in order
-	tx       []byte   // room to serialize all of the transaction
 	htlcAt   []uint32 // the position of each of the template's HTLC outputs
+	// The rest is the working memory of digests.
+	all     covered
+	txid    [32]byte
+	digests [][32]byte
 }
 
 const outputSize = int(FundingOutputWeight / 4)

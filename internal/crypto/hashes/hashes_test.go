@@ -42,6 +42,28 @@ func TestEveryLengthAgreesWithTheLibraries(t *testing.T) {
 	agree(t, nil)
 }
 
+func TestAQueueAgreesWithTheLibrary(t *testing.T) {
+	source := rand.NewChaCha8([32]byte{})
+	random := rand.New(source)
+	var q Queue
+	for range 2000 {
+		count := random.IntN(2 * queueLength)
+		got, want := make([][32]byte, count), make([][32]byte, count)
+		for i := range count {
+			message, twice := make([]byte, random.IntN(400)), random.IntN(4) > 0
+			_, _ = source.Read(message)
+			librarySum(&want[i], message, twice)
+			q.add(&got[i], append(q.Text(), message...), twice)
+		}
+		if random.IntN(2) == 0 {
+			librarySumAll(q.text, q.jobs)
+			require.Equal(t, want, got)
+		}
+		q.Flush()
+		require.Equal(t, want, got)
+	}
+}
+
 func FuzzHashes(f *testing.F) {
 	f.Add([]byte("abc"))
 	f.Fuzz(agree)

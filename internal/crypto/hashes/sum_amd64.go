@@ -34,4 +34,28 @@ func sum(out *[32]byte, data []byte, twice bool) {
 }
 
 //go:noescape
+func digestPair(longOut, shortOut *byte, long, short []byte, twice bool)
+
+func sumAll(text []byte, jobs []job) {
+	if !shaSupported {
+		librarySumAll(text, jobs)
+		return
+	}
+	for len(jobs) > 0 {
+		long := &jobs[0]
+		if len(jobs) == 1 || jobs[1].twice != long.twice {
+			digest(&long.out[0], text[long.start:long.padded], nil, long.twice)
+			jobs = jobs[1:]
+			continue
+		}
+		short := &jobs[1]
+		if short.padded-short.start > long.padded-long.start {
+			long, short = short, long
+		}
+		digestPair(&long.out[0], &short.out[0], text[long.start:long.padded], text[short.start:short.padded], long.twice)
+		jobs = jobs[2:]
+	}
+}
+
+//go:noescape
 func ripemd(out *[20]byte, message *[32]byte)

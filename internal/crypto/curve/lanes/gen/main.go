@@ -72,7 +72,9 @@ func main() {
 	case "common":
 		prefetch()
 	case "digest":
-		digest()
+		h := newSHA()
+		h.digest()
+		h.digestPair()
 		ripemd()
 		hasSHA()
 	default:

@@ -56,26 +56,101 @@ func (s chain) words() []reg.Register {
 	return []reg.Register{abcd, efgh}
 }
 
-// absorb compresses the block in w, which it overwrites.
-func (s chain) absorb(table operand.Mem, w []reg.Register) {
-	startA, startC := build.XMM(), build.XMM()
-	build.VMOVDQA(s.a, startA)
-	build.VMOVDQA(s.c, startC)
-	for i := range 16 {
-		if i >= 4 {
-			middle := build.XMM()
-			build.SHA256MSG1(w[(i+1)%4], w[i%4])
-			build.VPALIGNR(operand.U8(4), w[(i+2)%4], w[(i+3)%4], middle)
-			build.VPADDD(middle, w[i%4], w[i%4])
-			build.SHA256MSG2(w[(i+3)%4], w[i%4])
-		}
-		build.VPADDD(table.Offset(16*i), w[i%4], reg.X0)
-		build.SHA256RNDS2(reg.X0, s.a, s.c)
-		build.VPSHUFD(operand.U8(0x0e), reg.X0, reg.X0)
-		build.SHA256RNDS2(reg.X0, s.c, s.a)
+// sha holds where the constants lie.
+type sha struct{ rounds, start, padding, bigEndian operand.Mem }
+
+func newSHA() sha {
+	return sha{
+		rounds:    roundConstants(),
+		start:     wordTable("start", 0x6a09e667, 0xbb67ae85, 0x3c6ef372, 0xa54ff53a, 0x510e527f, 0x9b05688c, 0x1f83d9ab, 0x5be0cd19),
+		padding:   wordTable("padding", 1<<31, 0, 0, 0, 0, 0, 0, 8*32),
+		bigEndian: wordTable("bigEndian", 0x00010203, 0x04050607, 0x08090a0b, 0x0c0d0e0f),
 	}
-	build.VPADDD(startA, s.a, s.a)
-	build.VPADDD(startC, s.c, s.c)
+}
+
+// A stream is one hash under way.
+type stream struct {
+	chain
+	// saved has the state from before a block, since two streams leave no registers for it.
+	saved operand.Mem
+	// at is where its next block lies.
+	at reg.Register
+	w  []reg.Register
+}
+
+func (h sha) begin(at reg.Register) *stream {
+	return &stream{chain: loadChain(h.start), saved: build.AllocLocal(32), at: at}
+}
+
+// absorb compresses the block in each stream's w, which it overwrites. The streams take turns, so that the processor overlaps them.
+func (h sha) absorb(streams ...*stream) {
+	for _, s := range streams {
+		build.VMOVDQU(s.a, s.saved)
+		build.VMOVDQU(s.c, s.saved.Offset(16))
+	}
+	for i := range 16 {
+		for _, s := range streams {
+			w := s.w
+			if i >= 4 {
+				middle := build.XMM()
+				build.SHA256MSG1(w[(i+1)%4], w[i%4])
+				build.VPALIGNR(operand.U8(4), w[(i+2)%4], w[(i+3)%4], middle)
+				build.VPADDD(middle, w[i%4], w[i%4])
+				build.SHA256MSG2(w[(i+3)%4], w[i%4])
+			}
+			build.VPADDD(h.rounds.Offset(16*i), w[i%4], reg.X0)
+			build.SHA256RNDS2(reg.X0, s.a, s.c)
+			build.VPSHUFD(operand.U8(0x0e), reg.X0, reg.X0)
+			build.SHA256RNDS2(reg.X0, s.c, s.a)
+		}
+	}
+	for _, s := range streams {
+		build.VPADDD(s.saved, s.a, s.a)
+		build.VPADDD(s.saved.Offset(16), s.c, s.c)
+	}
+}
+
+// blocks absorbs as many bytes of each stream as left says, which may be none.
+func (h sha) blocks(label string, left reg.Register, streams ...*stream) {
+	build.TESTQ(left, left)
+	build.JZ(operand.LabelRef(label + "Done"))
+	build.Label(label)
+	for _, s := range streams {
+		s.w = nil
+		for i := range 4 {
+			s.w = append(s.w, read(operand.Mem{Base: s.at, Disp: 16 * i}))
+			build.VPSHUFB(h.bigEndian, s.w[i], s.w[i])
+		}
+		build.ADDQ(operand.U8(64), s.at)
+	}
+	h.absorb(streams...)
+	build.SUBQ(operand.U8(64), left)
+	build.JNZ(operand.LabelRef(label))
+	build.Label(label + "Done")
+}
+
+// finish hashes the results again if the parameter twice says so, and stores them where the named parameters point.
+func (h sha) finish(outs []string, streams ...*stream) {
+	twice := build.Load(build.Param("twice"), build.GP8())
+	build.TESTB(twice, twice)
+	build.JZ(operand.LabelRef("done"))
+	for _, s := range streams {
+		s.w = s.words()
+		again := loadChain(h.start)
+		build.VMOVDQA(again.a, s.a)
+		build.VMOVDQA(again.c, s.c)
+		s.w = append(s.w, read(h.padding), read(h.padding.Offset(16)))
+	}
+	h.absorb(streams...)
+	build.Label("done")
+	for n, s := range streams {
+		out := pointer(outs[n])
+		for i, x := range s.words() {
+			build.VPSHUFB(h.bigEndian, x, x)
+			build.VMOVDQU(x, out.Offset(16*i))
+		}
+	}
+	build.RET()
 }
 
 func wordTable(name string, words ...uint32) operand.Mem {
@@ -86,53 +161,31 @@ func wordTable(name string, words ...uint32) operand.Mem {
 	return table
 }
 
-// digest writes a whole hash for package hashes: of the blocks in body, then of the one or two in tail.
-// A second hash takes its input from the registers.
-func digest() {
-	table := roundConstants()
-	start := wordTable("start", 0x6a09e667, 0xbb67ae85, 0x3c6ef372, 0xa54ff53a, 0x510e527f, 0x9b05688c, 0x1f83d9ab, 0x5be0cd19)
-	padding := wordTable("padding", 1<<31, 0, 0, 0, 0, 0, 0, 8*32)
-	bigEndian := wordTable("bigEndian", 0x00010203, 0x04050607, 0x08090a0b, 0x0c0d0e0f)
+func slice(name string) (base, length reg.Register) {
+	return build.Load(build.Param(name).Base(), build.GP64()), build.Load(build.Param(name).Len(), build.GP64())
+}
+
+// digest writes a whole hash for package hashes: of the blocks in body, then of those in tail.
+func (h sha) digest() {
 	build.TEXT("digest", attr.NOSPLIT, "func(out *byte, body, tail []byte, twice bool)")
-	s, swap := loadChain(start), read(bigEndian)
-	at, left := build.Load(build.Param("body").Base(), build.GP64()), build.Load(build.Param("body").Len(), build.GP64())
-	later := build.Load(build.Param("tail").Len(), build.GP64())
-	build.TESTQ(left, left)
-	build.JZ(operand.LabelRef("tail"))
+	at, left := slice("body")
+	s := h.begin(at)
+	h.blocks("body", left, s)
+	s.at, left = slice("tail")
+	h.blocks("tail", left, s)
+	h.finish([]string{"out"}, s)
+}
 
-	build.Label("block")
-	var w []reg.Register
-	for i := range 4 {
-		w = append(w, read(operand.Mem{Base: at, Disp: 16 * i}))
-		build.VPSHUFB(swap, w[i], w[i])
-	}
-	s.absorb(table, w)
-	build.ADDQ(operand.U8(64), at)
-	build.SUBQ(operand.U8(64), left)
-	build.JNZ(operand.LabelRef("block"))
-
-	build.Label("tail")
-	build.Load(build.Param("tail").Base(), at)
-	build.XCHGQ(left, later)
-	build.TESTQ(left, left)
-	build.JNZ(operand.LabelRef("block"))
-
-	twice := build.Load(build.Param("twice"), build.GP8())
-	build.TESTB(twice, twice)
-	build.JZ(operand.LabelRef("done"))
-	w = append(s.words(), read(padding), read(padding.Offset(16)))
-	again := loadChain(start)
-	again.absorb(table, w)
-	build.VMOVDQA(again.a, s.a)
-	build.VMOVDQA(again.c, s.c)
-
-	build.Label("done")
-	out := pointer("out")
-	for i, x := range s.words() {
-		build.VPSHUFB(swap, x, x)
-		build.VMOVDQU(x, out.Offset(16*i))
-	}
-	build.RET()
+// digestPair writes two at once, of padded messages. The longer runs alone until it has as much left as the other.
+func (h sha) digestPair() {
+	build.TEXT("digestPair", attr.NOSPLIT, "func(longOut, shortOut *byte, long, short []byte, twice bool)")
+	longAt, alone := slice("long")
+	shortAt, together := slice("short")
+	build.SUBQ(together, alone)
+	long, short := h.begin(longAt), h.begin(shortAt)
+	h.blocks("alone", alone, long)
+	h.blocks("together", together, long, short)
+	h.finish([]string{"longOut", "shortOut"}, long, short)
 }
 
 // hasSHA writes the test for those instructions, which golang.org/x/sys/cpu lacks.
