@@ -71,4 +71,5 @@ A process now collects before time 0, and then not from 5 s before the peak unti
 That thread showed no gain on four cores, where none is spare. It and the random goals rest on reasoning alone.
 
 **None of this cut the peers' CPU measurably:** 926 and 965 us a payment before, and 925 and 935 after. Their profile is still flat. A payment takes about ten Steps in nodes whose memory is cold, and the lab's own code is about 6%.
+In a run with a fault every connection is tapped, which took 1,032 us against 913.
 Two bursts remain, because spreading them would change when the peers send: the crowd at the end, and each block, which reaches all of them in one second of three.
