@@ -73,8 +73,8 @@ func (c *auditedCall) begin(ctx context.Context, named *op.Token) (err error) {
 		if err != nil {
 			return err
 		}
-	case slices.Contains([]string{"SpliceIn", "SpliceOut", "BuyInbound"}, c.Method): // A revocation finds a splice by its outflow.
-		c.Charge = chargeID(named.Name, c.request, cost{once: c.request.(keyedRequest).GetIdempotencyKey()})
+	case classOf(c.Method) != spendsNothing: // A revocation finds a splice by its outflow, and a later limit counts what has been spent.
+		c.Charge, begin.Most = chargeWithoutLimit(named.Name, c.request)
 	}
 	begin.Record = c.AuditRecord
 	if c.Charge != nil {

@@ -54,6 +54,15 @@ func chargeFor(token string, request proto.Message) (id []byte, most ln.Msat, er
 	return chargeID(token, request, c), c.amount + c.feeLimit, err
 }
 
+// chargeWithoutLimit is chargeFor for a token that has none. It changes and refuses nothing, and returns no id for a call that has no bound.
+func chargeWithoutLimit(token string, request proto.Message) (id []byte, most ln.Msat) {
+	c, err := worstCase(proto.Clone(request))
+	if err != nil {
+		return nil, 0
+	}
+	return chargeID(token, request, c), c.amount + c.feeLimit
+}
+
 func chargeID(token string, request proto.Message, c cost) []byte {
 	sum := sha256.Sum256(fmt.Appendf(nil, "%s %s %d %s", token, request.ProtoReflect().Descriptor().Name(), c.amount, c.once))
 	return sum[:]

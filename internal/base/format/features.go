@@ -101,6 +101,12 @@ const (
 	CurrentListings Feature = 10
 )
 
+// Tokens.
+const (
+	// EarlierSecrets is op.Token.Earlier.
+	EarlierSecrets Feature = 10
+)
+
 // Wallets and sales.
 const (
 	// BumpLimits stores what a fee limit leaves for the unasked bumps of a wallet's transaction.

@@ -1,6 +1,7 @@
 package op
 
 import (
+	"slices"
 	"time"
 
 	"harborlane.example/spliced/internal/base/codec"
@@ -33,23 +34,29 @@ type Token struct {
 	Nonce   uint64    `cbor:"7,keyasint,omitzero"`
 	Created time.Time `cbor:"8,keyasint,omitzero"`
 	Revoked time.Time `cbor:"9,keyasint,omitzero"`
-	// Spent is what counts toward DailyLimit now.
+	// Spent is what counts toward DailyLimit now, or would if it had one.
 	Spent ln.Msat `cbor:"10,keyasint,omitzero"`
 	// FormerNonce is that of the secret before the last rotation, which works until FormerUntil.
 	FormerNonce uint64    `cbor:"11,keyasint,omitzero"`
 	FormerUntil time.Time `cbor:"12,keyasint,omitzero"`
+	// Earlier has those before that which still worked at the last rotation.
+	Earlier []FormerSecret `cbor:"13,keyasint,omitzero"`
+}
+
+// FormerSecret is one that a rotation has given a grace.
+type FormerSecret struct {
+	Nonce uint64    `cbor:"1,keyasint"`
+	Until time.Time `cbor:"2,keyasint"`
+}
+
+// InGrace lists the former secrets that work at a time.
+func (t *Token) InGrace(now time.Time) []FormerSecret {
+	all := append(slices.Clone(t.Earlier), FormerSecret{t.FormerNonce, t.FormerUntil})
+	return slices.DeleteFunc(all, func(s FormerSecret) bool { return !now.Before(s.Until) })
 }
 
 // ExpiredAt reports whether the token has expired by a time.
 func (t *Token) ExpiredAt(now time.Time) bool { return !t.Expires.IsZero() && !now.Before(t.Expires) }
-
-// Counted returns how much of a cost counts toward the token's limit.
-func (t *Token) Counted(cost ln.Msat) ln.Msat {
-	if t.Unlimited {
-		return 0
-	}
-	return cost
-}
 
 // CreateToken answers with the stored Token. It and the requests below go to the control group.
 type CreateToken struct {

@@ -45,6 +45,9 @@ func (r *Registry) reserve(t *op.Token, c *charge, call *op.AuditRecord, most ln
 		return nil
 	}
 	more, left := max(most-c.Amount, 0), max(t.DailyLimit-t.Spent, 0)
+	if t.Unlimited { // It is counted all the same, since a rotation may give it a limit.
+		left = more
+	}
 	if more > left && r.expiring {
 		return op.Errorf(op.Busy, "the charges that have lapsed are still being cleared")
 	}
@@ -89,9 +92,8 @@ func (r *Registry) settle(call *op.AuditRecord) {
 	c.Open = slices.DeleteFunc(c.Open, func(id uint64) bool { return id == call.ID })
 	switch {
 	case call.Outcome == op.Succeeded:
-		cost := r.token(c.Token).Counted(call.Cost)
-		r.addSpent(c.Token, cost-c.Amount)
-		*c = charge{Token: c.Token, At: c.At, Amount: cost, Done: true}
+		r.addSpent(c.Token, call.Cost-c.Amount)
+		*c = charge{Token: c.Token, At: c.At, Amount: call.Cost, Done: true}
 		r.attribute(call)
 		if o := r.outflow(call.Charge); o != nil && o.Channel == "" { // A payment's call succeeds only when it has.
 			r.env.Delete(outflowKey(call.Charge))

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"harborlane.example/spliced/internal/base/codec"
+	"harborlane.example/spliced/internal/base/format"
 	"harborlane.example/spliced/internal/contract/group"
 	"harborlane.example/spliced/internal/contract/keyspace"
 	"harborlane.example/spliced/internal/contract/op"
@@ -111,6 +112,9 @@ func (r *Registry) find(name string) (*op.Token, *op.Error) {
 	return t, nil
 }
 
+// maxInGrace bounds a token's former secrets that work at once.
+const maxInGrace = 16
+
 // rotate keeps the name, and so the token's idempotency keys, splices and charges.
 func (r *Registry) rotate(q *op.RotateToken) (*op.Token, *op.Error) {
 	old, err := r.find(q.Token.Name)
@@ -122,8 +126,14 @@ func (r *Registry) rotate(q *op.RotateToken) (*op.Token, *op.Error) {
 	}
 	t, now := q.Token, r.env.Now()
 	t.Nonce, t.Spent, t.Revoked, t.FormerNonce, t.FormerUntil = q.Nonce, old.Spent, time.Time{}, 0, time.Time{}
-	if q.Grace > 0 && old.Revoked.IsZero() {
+	if t.Earlier = nil; q.Grace > 0 && old.Revoked.IsZero() {
 		t.FormerNonce, t.FormerUntil = old.Nonce, group.Sooner(now.Add(q.Grace), old.Expires)
+		for _, s := range old.InGrace(now) { // A shorter grace ends these sooner too.
+			t.Earlier = append(t.Earlier, op.FormerSecret{Nonce: s.Nonce, Until: group.Sooner(s.Until, now.Add(q.Grace))})
+		}
+	}
+	if len(t.Earlier) >= maxInGrace || len(t.Earlier) > 0 && !format.Has(format.EarlierSecrets) {
+		return nil, op.Errorf(op.Conflict, "the %s token can keep no more former secrets in their grace; wait, or rotate with no grace to end them all", old.Name)
 	}
 	r.save(&t)
 	return &t, nil
@@ -152,7 +162,7 @@ func (r *Registry) check(name string, nonce uint64) (*op.Token, *op.Error) {
 	switch t := r.token(name); {
 	case t == nil:
 		return nil, op.Errorf(op.Unauthenticated, "the node has no record of the %s token", name)
-	case t.Nonce != nonce && (t.FormerNonce != nonce || !r.env.Now().Before(t.FormerUntil)):
+	case t.Nonce != nonce && !slices.ContainsFunc(t.InGrace(r.env.Now()), func(s op.FormerSecret) bool { return s.Nonce == nonce }):
 		return nil, op.Errorf(op.Unauthenticated, "the %s token has another secret now", name)
 	case !t.Revoked.IsZero():
 		return nil, op.Errorf(op.Unauthenticated, "the %s token has been revoked", name)
@@ -180,7 +190,7 @@ func (r *Registry) begin(q *op.BeginCall) (*op.CallBegun, *op.Error) {
 		return nil, &op.Error{Code: op.Conflict, Field: "idempotency_key", Message: "has been used for another channel"}
 	}
 	c := cmp.Or(load[charge](r.env, chargeKey(q.Record.Charge)), &charge{Token: t.Name})
-	err = r.reserve(t, c, &q.Record, t.Counted(q.Most))
+	err = r.reserve(t, c, &q.Record, q.Most)
 	if err == nil && !c.Done && q.Outflow != nil {
 		r.await(*q.Outflow, &q.Record)
 	}

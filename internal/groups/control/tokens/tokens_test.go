@@ -312,3 +312,36 @@ func TestAChargeCountsUntilADayAfterItsMoneyHasLeft(t *testing.T) {
 	require.Zero(t, s.spent())
 	require.Empty(t, s.control.Keys(keyspace.Outflows))
 }
+
+func (s *scene) rotate(grace time.Duration, change func(*op.Token)) (former uint64) {
+	terms := *s.token
+	change(&terms)
+	s.token = s.control.Ask(&op.RotateToken{Token: terms, Nonce: terms.Nonce + 1, Grace: grace}).(*op.Token)
+	return terms.Nonce
+}
+
+func TestASecondRotationLeavesTheFirstGrace(t *testing.T) {
+	s, same := newScene(t, 1), func(*op.Token) {}
+	works := func(nonce uint64) bool {
+		_, ok := s.control.Ask(&op.CheckToken{Name: "shop", Nonce: nonce}).(*op.Token)
+		return ok
+	}
+	first := s.rotate(time.Hour, same)
+	s.Advance(40 * time.Minute)
+	second := s.rotate(time.Hour, same)
+	require.Equal(t, []bool{true, true}, []bool{works(first), works(second)})
+	s.Advance(21 * time.Minute)
+	require.Equal(t, []bool{false, true}, []bool{works(first), works(second)})
+	third := s.rotate(time.Hour, same)
+	s.rotate(0, same)
+	require.Equal(t, []bool{false, false}, []bool{works(second), works(third)})
+}
+
+func TestANewLimitCountsWhatWasSpentWithoutOne(t *testing.T) {
+	s := newScene(t, 1)
+	s.rotate(0, func(t *op.Token) { t.DailyLimit, t.Unlimited = 0, true })
+	s.end(s.begin("first", 2*limit), op.Succeeded, limit)
+	s.rotate(0, func(t *op.Token) { t.DailyLimit, t.Unlimited = limit, false })
+	require.Equal(t, &op.CallBegun{Repeat: true}, s.control.Ask(s.newCall("first", 2*limit)))
+	require.Equal(t, op.LimitExceeded, s.refusal(s.newCall("second", 1)))
+}
