@@ -90,3 +90,18 @@ func TestAClockIn1970DatesNothingLongBeforeTheNewestBlock(t *testing.T) {
 	h.export(alice.Node).only(t, ledger.Payment)
 	h.export(bob.Node).only(t, ledger.Receipt)
 }
+
+func TestAClockThatIsAnHourSlowDatesNothingBeforeAnEarlierRow(t *testing.T) {
+	h := newHarbor(t, 2)
+	alice, bob := h.phones[0], h.phones[1]
+	h.mine(1)
+	alice.Pay(bob, 5000).Succeeds()
+	first := h.export(alice.Node).only(t, ledger.Payment).At
+	h.Sim.Skip(-70 * time.Minute)
+	alice.Crash()
+	h.Heal()
+	alice.Pay(bob, 6000).Succeeds()
+	for _, e := range h.export(alice.Node).entries {
+		require.False(t, e.Kind == ledger.Payment && e.At.Before(first), "%+v", e)
+	}
+}

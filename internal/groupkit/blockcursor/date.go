@@ -23,11 +23,25 @@ type dateFloor struct {
 	at time.Time
 	// ticked is the clock's reading when at last ran on.
 	ticked time.Time
+	// stored follows the latest date that an earlier run stored, which a fast clock may have given. So it counts only if
+	// it is within blockDrift of the newest block, and runs on at half speed, which lets a right clock overtake it.
+	stored time.Time
+}
+
+func (f *dateFloor) date() time.Time {
+	if f.stored.After(f.at.Add(2 * blockDrift)) {
+		return f.at
+	}
+	return group.Later(f.at, f.stored)
 }
 
 func (f *dateFloor) tick(now time.Time) {
+	passed := min(max(now.Sub(f.ticked), 0), maxTick)
 	if !f.at.IsZero() {
-		f.at = f.at.Add(min(max(now.Sub(f.ticked), 0), maxTick))
+		f.at = f.at.Add(passed)
+	}
+	if !f.stored.IsZero() {
+		f.stored = f.stored.Add(passed / 2)
 	}
 	f.ticked = now
 }
@@ -46,7 +60,7 @@ func (r *Reader) noteBlockDate(b *chain.Block) {
 }
 
 // DateFloor is the earliest date that the group may store in this Step.
-func (r *Reader) DateFloor() time.Time { return r.floor.at }
+func (r *Reader) DateFloor() time.Time { return r.floor.date() }
 
 // Dated returns the group's Env with the DateFloor under its Now, for code that reads the clock only to date its records.
 func (r *Reader) Dated() group.Env { return datedEnv{r.env, &r.floor} }
@@ -56,4 +70,11 @@ type datedEnv struct {
 	floor *dateFloor
 }
 
-func (e datedEnv) Now() time.Time { return group.Later(e.Env.Now(), e.floor.at) }
+func (e datedEnv) Now() time.Time { return group.Later(e.Env.Now(), e.floor.date()) }
+
+// Recall takes the latest date that the group has stored, when it starts.
+func (e datedEnv) Recall(latest time.Time) {
+	if now := e.Env.Now(); latest.After(now) {
+		e.floor.stored, e.floor.ticked = latest, now
+	}
+}

@@ -30,6 +30,9 @@ func (f *Feed) loadLatest() {
 	if f.next > f.oldest() {
 		f.latest = later(f.latest, codec.Stored[op.Event](f.env.Get(eventKey(f.next-1))).At)
 	}
+	if dated, ok := f.env.(interface{ Recall(latest time.Time) }); ok { // See blockcursor.Reader.Dated.
+		dated.Recall(f.latest)
+	}
 }
 
 // noteDate goes with each row or event that is written. logged says that an event of this date is.
