@@ -88,3 +88,26 @@ func TestACloseIsRefusedWhilePaymentsWaitToBeSplicedIn(t *testing.T) {
 	require.Equal(t, op.ChannelClosed, a.phone.View().Status)
 	require.Greater(t, a.phone.Wallet().Spendable.Msat(), 3*(tooLarge-openingFee))
 }
+
+func TestAPolicysRangeDoesNotRefuseAnOffersPaymentThatHasRoom(t *testing.T) {
+	a := newArrival(t, waking, rig.Options{})
+	a.setPolicy(a.phone.Node, op.Receiving{FeeLimit: openingFee, MinAmount: 100 * spareRoom})
+	_, offer := a.createOffer(a.phone.Node, op.CreateOffer{Key: "k"})
+	require.Equal(t, op.PaymentSucceeded, a.payOffered(a.payer.Node, a.fetch(a.phone.Node, offer, small, "")))
+	require.NotEmpty(t, a.answerOf(a.phone.Node, offer, 2*spareRoom, "").(*op.OfferAnswer).Refusal)
+}
+
+func TestAPaymentThatWaitsForRoomIsFoundByItsPayeesChannel(t *testing.T) {
+	var history *rig.History
+	a := newArrival(t, waking, rig.Options{}, func(hub *rig.Node) { history = rig.KeepHistory(hub) })
+	a.pay = a.byPolicy(a.phone.Node, paysTheFee, 0, tooLarge)
+	a.phone.Wire.Cut()
+	a.send()
+	alias := a.phone.Far.Alias
+	held := a.phone.Far.Shard().Ask(&op.ListHTLCs{Channels: []ln.ShortID{alias}}).(*op.HTLCs).HTLCs
+	require.Len(t, held, 1)
+	require.Equal(t, []any{op.HTLCHeld, a.phone.ID, alias}, []any{held[0].Status, held[0].Peer, held[0].Channel})
+	a.Advance(2 * time.Minute)
+	failed := history.Forwards[len(history.Forwards)-1]
+	require.Equal(t, []any{a.pay.Hash, alias}, []any{failed.Hash, failed.Out})
+}

@@ -131,6 +131,7 @@ func (s *shard) startServices(old bool) {
 	s.asker.start(r)
 	s.notifier.start(r)
 	s.queries.start(r)
+	s.support.ordered = s.seller.Held
 	s.support.start(r)
 	s.bookkeeper.start(r)
 	s.evictor.start(r)

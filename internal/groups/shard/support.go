@@ -12,6 +12,8 @@ import (
 type support struct {
 	*host
 	parking *parking
+	// ordered is liquidity.Seller.Held.
+	ordered func(*op.ListHTLCs) iter.Seq[op.HTLC]
 }
 
 func (s *support) start(r *service.Registry) {
@@ -51,6 +53,7 @@ func (s *support) htlcs(r *op.ListHTLCs) iter.Seq[op.HTLC] {
 				return
 			}
 		}
+		s.ordered(r)(yield)
 	}
 }
 

@@ -73,7 +73,7 @@ func (s *acceptor) answerOffer(r *op.AnswerOffer) any {
 		return &op.OfferAnswer{Refusal: "the offer has expired"}
 	case !policy.Names(hub) || order == nil || s.shared.Trust.Halted:
 		return &op.OfferAnswer{Refusal: "the wallet takes no payments just now"}
-	case !policy.Covers(terms.Amount) || terms.Amount > ln.MaxMoney.Msat():
+	case !policy.Covers(terms.Amount) && !s.hasRoom(hub, terms.Amount) || terms.Amount > ln.MaxMoney.Msat():
 		return &op.OfferAnswer{Refusal: fmt.Sprintf("the wallet takes no payment of %d msat", terms.Amount)}
 	}
 	invoice, err := s.invoiceFor(request, key, terms, order)

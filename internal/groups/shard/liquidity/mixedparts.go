@@ -83,7 +83,7 @@ func (s *Seller) failParts(o *order, f *firstPayment, reasons [][]byte) {
 		return len(reason) > 0
 	})
 	for i := range failed {
-		s.htlcSwitch.Resolved(&failed[i], htlc.Outcome{Reason: htlc.BoundReason(given[i])})
+		s.failPart(o, &failed[i], htlc.Outcome{Reason: htlc.BoundReason(given[i])})
 	}
 }
 

@@ -253,7 +253,7 @@ func (s *Seller) takeParts(o *order, match func(*orderPart) bool) (taken []htlc.
 func (s *Seller) refuseParts(o *order, why *op.Error, match func(*orderPart) bool) {
 	asked := o.vetting
 	for _, offer := range s.takeParts(o, match) {
-		s.htlcSwitch.Resolved(&offer, htlc.Outcome{Local: why})
+		s.failPart(o, &offer, htlc.Outcome{Local: why})
 	}
 	if asked != nil && o.vetting == nil { // The payee may be keeping its invoice open for this payment.
 		s.sendResult(o.Peer, asked.offer.ArrivalID, false)

@@ -135,7 +135,7 @@ func (s *Seller) displace(wallet ln.NodeID, amount ln.Msat) bool {
 	parts := s.takeParts(least, everyPart)
 	s.dropOrder(least)
 	for i := range parts {
-		s.htlcSwitch.Resolved(&parts[i], htlc.Outcome{Local: errTooManyHeld})
+		s.failPart(least, &parts[i], htlc.Outcome{Local: errTooManyHeld})
 	}
 	return true
 }

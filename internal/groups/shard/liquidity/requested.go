@@ -52,15 +52,23 @@ func (s *acceptor) answerRequest(from ln.NodeID, m *lnwire.InvoiceRequest) {
 	send(s.peers, from, answer)
 }
 
-// inParts is op.InParts.
-func (s *acceptor) inParts(hub ln.NodeID, amount ln.Msat) []op.Channel {
-	var views []op.Channel
+func (s *acceptor) channelsWith(hub ln.NodeID) (views []op.Channel) {
 	for _, e := range s.peers.ChannelsOf(hub) {
 		if e.Listed() {
 			views = append(views, *e.View())
 		}
 	}
-	return op.InParts(views, hub, amount)
+	return views
+}
+
+// inParts is op.InParts.
+func (s *acceptor) inParts(hub ln.NodeID, amount ln.Msat) []op.Channel {
+	return op.InParts(s.channelsWith(hub), hub, amount)
+}
+
+// hasRoom reports whether a payment need buy none.
+func (s *acceptor) hasRoom(hub ln.NodeID, amount ln.Msat) bool {
+	return s.inParts(hub, amount) != nil || slices.ContainsFunc(s.channelsWith(hub), func(c op.Channel) bool { return c.Receivable >= amount })
 }
 
 // makeRequested stores an invoice and returns its text, which is empty if it can make none now.
