@@ -1,14 +1,26 @@
 package node
 
 import (
+	"context"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"harborlane.example/spliced/internal/contract/op"
+	"harborlane.example/spliced/internal/groupkit/refusal"
 )
 
 func TestARevocationStopsASpliceThatIsStillOnItsWay(t *testing.T) {
+	revokeDuringASplice(t, func(ctx context.Context, _ *stage) context.Context { return ctx })
+}
+
+func TestASpliceCannotOutliveARevocationByGuessingItsAttemptToken(t *testing.T) {
+	revokeDuringASplice(t, func(ctx context.Context, s *stage) context.Context {
+		return refusal.WithAttempt(ctx, uint64(s.Now().Unix()))
+	})
+}
+
+func revokeDuringASplice(t *testing.T, thiefs func(context.Context, *stage) context.Context) {
 	onStage(t, func(s *stage) {
 		ctx, admin, thief := s.t.Context(), s.machine(), s.machine()
 		token, err := admin.CreateToken(ctx, &op.CreateToken{Token: op.Token{Name: "stolen", Unlimited: true}})
@@ -20,7 +32,7 @@ func TestARevocationStopsASpliceThatIsStillOnItsWay(t *testing.T) {
 		})
 		require.NoError(t, err)
 		thief.meanwhile = func() { require.NoError(t, errOf(admin.RevokeToken(ctx, &op.RevokeToken{Name: "stolen"}))) }
-		require.Error(t, errOf(thief.RequestSplice(ctx, request)))
+		require.Error(t, errOf(thief.RequestSplice(thiefs(ctx, s), request)))
 		made, err := admin.ListSplices(ctx, &op.ListSplices{Channel: request.Channel})
 		require.NoError(t, err)
 		require.Empty(t, made)

@@ -19,6 +19,8 @@ const (
 	keepFor = 30 * 24 * time.Hour
 	// One refusal in sweepEvery has sweepSize counts looked at, so old ones go faster than new ones come.
 	sweepEvery, sweepSize = 32, 128
+	// revokedLeap bounds the random leap of a count at a revocation. Such a count is kept for good.
+	revokedLeap = 1 << 56
 )
 
 // stamp is what a count leaps to at each refusal, so that it tells its age, and so that one which was forgotten never comes back.
@@ -103,6 +105,9 @@ func (l *Ledger) add(name string, err *op.Error) uint64 {
 	}
 	l.added++
 	n, e := max(l.count(name)+1, stamp(l.env.Now())), l.leaving(err)
+	if err != nil && err.Code == op.Unauthenticated { // A revoked token's call that is on its way must not have guessed the count.
+		n += l.env.Rand().Uint64() % revokedLeap
+	}
 	l.env.Put([]byte(keyspace.Refusals+name), binary.AppendUvarint(nil, n))
 	if dropped, ok := l.last.put(name, e); ok {
 		l.forgotten = dropped
