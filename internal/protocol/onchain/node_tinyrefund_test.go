@@ -3,12 +3,13 @@ package onchain_test
 import (
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"harborlane.example/spliced/internal/base/ln"
 	"harborlane.example/spliced/internal/contract/op"
-	"harborlane.example/spliced/internal/lab/openbugs"
 )
 
-func TestOpenBugATinyDelayedRefundKeepsACheatsCloseOpen(t *testing.T) {
+func TestATinyDelayedRefundDoesNotKeepACheatsCloseOpen(t *testing.T) {
 	t.Parallel()
 	w := newTown(t)
 	w.openCandidates(1)
@@ -16,6 +17,5 @@ func TestOpenBugATinyDelayedRefundKeepsACheatsCloseOpen(t *testing.T) {
 	w.Chain.SetFeeRate(ln.SatPerVByte(10))
 	w.mineTo(w.mineOn(old[0]) + refundDelay + 2*144)
 	w.requirePunished(w.outputOf(old[0].Tx, amounts[0]))
-	status := w.payer.Far.View().Status
-	openbugs.Expect(t, "trefund-1", status == op.ChannelClosed, "a close ends once all that is worth a fee has been swept", status)
+	require.Equal(t, op.ChannelClosed, w.payer.Far.View().Status, "a close ends once all that is worth a fee has been swept")
 }
