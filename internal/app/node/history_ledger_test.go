@@ -155,17 +155,18 @@ func TestARestoredHistoryDoesNotCallItsBalanceAFee(t *testing.T) {
 }
 
 func TestTheTotalCountsAnOpeningOnlyOnceTheWalletHasPaidForIt(t *testing.T) {
-	onHandset(t, func(h *handset) {
-		t := h.t
-		before := h.total()
-		h.phone.Far.Out.HoldAt((&lnwire.FundingSigned{}).Type())
-		h.phone.Call(&op.Open{Key: "open", Channels: []op.NewChannel{{Peer: h.hub.ID, Capacity: 200_000}}})
-		h.Run()
-		require.Equal(t, before, h.total())
-		h.phone.Far.Out.Release()
-		h.Run()
-		require.InDelta(t, int64(before-2_000_000), int64(h.total()), 1_999_999)
-	})
+	w, hub, phones := rig.Star(t, 1, 1, rig.Options{})
+	h, slow := newHandset(t, w, hub, phones[0]), w.Node("slow", rig.Options{})
+	before, fromSlow := h.total(), w.Connect(h.phone.Node, slow).From(slow)
+	w.Run()
+	fromSlow.HoldAt((&lnwire.FundingSigned{}).Type())
+	h.phone.Call(&op.Open{Key: "open", Channels: []op.NewChannel{{Peer: hub.ID, Capacity: 200_000}, {Peer: slow.ID, Capacity: 200_000}}})
+	w.Run()
+	require.Len(t, h.phone.Channels(), 2, "the hub has signed")
+	require.Equal(t, before, h.total())
+	fromSlow.Release()
+	w.Run()
+	require.InDelta(t, int64(before-2_000_000), int64(h.total()), 1_999_999)
 }
 
 func TestTheWalletAndTheShardAreReadUntilTheyAgree(t *testing.T) {

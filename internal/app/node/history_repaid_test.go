@@ -4,7 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/btcsuite/btcd/chaincfg/v2"
 	"github.com/stretchr/testify/require"
 
 	"harborlane.example/spliced/internal/app/timeline"
@@ -46,8 +45,6 @@ func deliverByANewChannel(t *testing.T, want timeline.Kind, atTheClose func(phon
 	w.Mine(12)
 	w.Advance(2 * time.Minute)
 
-	h := &handset{stage: &stage{World: w, t: t, hub: hub, phone: end}, seen: map[string]timeline.Kind{}}
-	h.node = &Node{cfg: Config{Shards: 1, Params: &chaincfg.RegressionNetParams}, ring: phone.Ring, host: phoneHost{h: h}}
-	h.finish(10, want)
+	newHandset(t, w, hub, end).finish(10, want)
 	require.Len(t, phone.Channels(), 2)
 }

@@ -33,10 +33,14 @@ type handset struct {
 func onHandset(t *testing.T, play func(h *handset)) {
 	synctest.Test(t, func(t *testing.T) {
 		w, hub, phones := rig.Star(t, 1, 1, rig.Options{})
-		h := &handset{stage: &stage{World: w, t: t, hub: hub, phone: phones[0]}, seen: map[string]timeline.Kind{}}
-		h.node = &Node{cfg: Config{Shards: 1, Params: &chaincfg.RegressionNetParams}, ring: h.phone.Ring, host: phoneHost{h: h}}
-		play(h)
+		play(newHandset(t, w, hub, phones[0]))
 	})
+}
+
+func newHandset(t *testing.T, w *rig.World, hub *rig.Node, phone *rig.End) *handset {
+	h := &handset{stage: &stage{World: w, t: t, hub: hub, phone: phone}, seen: map[string]timeline.Kind{}}
+	h.node = &Node{cfg: Config{Shards: 1, Params: &chaincfg.RegressionNetParams}, ring: phone.Ring, host: phoneHost{h: h}}
+	return h
 }
 
 type phoneHost struct {
