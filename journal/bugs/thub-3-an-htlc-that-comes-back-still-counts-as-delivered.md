@@ -6,4 +6,4 @@
 
 **Fix.** The channel raises `Returned`, and a letter lowers the payment's delivered amount. One part of several counts with its fees, since its route is forgotten by then. The test is `TestAPaymentThatComesBackAfterItsPreimageDeliversNothing`.
 
-**Left as it is.** A settled HTLC that times out on chain lowers nothing. That is usually a forwarder's loss, whose payee has been paid.
+**Left as it is.** A settled HTLC that times out on chain is usually a forwarder's loss, whose payee has been paid. It lowers the amount only [if its peer is the payee](roll-15-a-timed-out-payment-counts-as-delivered.md).

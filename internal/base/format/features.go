@@ -99,6 +99,14 @@ const (
 	BalanceCuts Feature = 10
 	// CurrentListings is op.ListChannels.Current.
 	CurrentListings Feature = 10
+	// TimedOutDeliveries lets the letter about an HTLC that has come back name the peer that never claimed it on chain.
+	TimedOutDeliveries Feature = 10
+)
+
+// Payments that are spliced in.
+const (
+	// JoinedPushes is the peer feature of that name, and the further payments in a push's request and candidates.
+	JoinedPushes Feature = 10
 )
 
 // Tokens.

@@ -59,7 +59,11 @@ func (s *shard) act(e *entry, event events.Event) {
 		s.htlcSwitch.Invoices.Reverse((*htlc.Reversal)(ev))
 		s.buyer.ExpectRepayment(e.Peer, ev.Hash)
 	case *events.Returned:
-		s.htlcSwitch.Payments.Returned(ev.Origin, ev.Hash, ev.Amount)
+		if ev.OnChain {
+			s.htlcSwitch.Payments.TimedOut(ev.Origin, ev.Hash, ev.Amount, e.Peer)
+		} else {
+			s.htlcSwitch.Payments.Returned(ev.Origin, ev.Hash, ev.Amount)
+		}
 	case *events.Refunded:
 		s.htlcSwitch.Refunded(e.Alias, (*htlc.Reversal)(ev))
 	case *events.Unclaimable:

@@ -151,6 +151,9 @@ func (r *resolver) unbookPaid(id uint64) {
 		r.Forfeited -= offer.Amount
 	}
 	r.c.bookUncollected(offer.Hash, offer.Amount)
+	if len(offer.Origin) > 0 {
+		r.c.raise(&events.Returned{Origin: offer.Origin, Hash: offer.Hash, Amount: offer.Amount, OnChain: true})
+	}
 }
 
 // offer finds one of the snapshot's, which also has those that are in no commitment.

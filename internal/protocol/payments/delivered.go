@@ -2,6 +2,7 @@ package payments
 
 import (
 	"harborlane.example/spliced/internal/base/codec"
+	"harborlane.example/spliced/internal/base/format"
 	"harborlane.example/spliced/internal/base/ln"
 	"harborlane.example/spliced/internal/contract/htlc"
 	"harborlane.example/spliced/internal/contract/keyspace"
@@ -37,7 +38,24 @@ func (snd *Sender) lower(hash ln.Hash, amount ln.Msat, refund bool) {
 // Returned takes an HTLC that a peer has given back after it showed the preimage, on the shard of its channel. One part of several
 // counts with its fees, since the payment has forgotten its route.
 func (snd *Sender) Returned(origin []byte, hash ln.Hash, amount ln.Msat) {
+	snd.tellReturned(origin, &returned{Hash: hash, Amount: amount})
+}
+
+// TimedOut is Returned for one that a peer has failed to claim on chain. That is the loss of any peer but the payee.
+func (snd *Sender) TimedOut(origin []byte, hash ln.Hash, amount ln.Msat, peer ln.NodeID) {
+	if format.Has(format.TimedOutDeliveries) {
+		snd.tellReturned(origin, &returned{Hash: hash, Amount: amount, IfPayee: &peer})
+	}
+}
+
+func (snd *Sender) tellReturned(origin []byte, l *returned) {
 	if ours := origin[0] == htlc.OriginPayment || origin[0] == htlc.OriginPart; ours {
-		snd.shard.Deliver(snd.shard.ShardOf(hash[:]), &returned{hash, amount})
+		snd.shard.Deliver(snd.shard.ShardOf(l.Hash[:]), l)
+	}
+}
+
+func (snd *Sender) takeReturned(l *returned) {
+	if p := snd.payment(switchkit.HashKey(keyspace.Payments, l.Hash)); p != nil && (l.IfPayee == nil || *l.IfPayee == p.Payee) {
+		snd.Undelivered(l.Hash, l.Amount)
 	}
 }

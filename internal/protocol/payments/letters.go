@@ -30,6 +30,8 @@ type (
 	returned struct {
 		Hash   ln.Hash `cbor:"1,keyasint"`
 		Amount ln.Msat `cbor:"2,keyasint"`
+		// IfPayee, if set, has it count only if that node is the payee.
+		IfPayee *ln.NodeID `cbor:"3,keyasint,omitzero"`
 	}
 )
 
@@ -69,7 +71,7 @@ func (snd *Sender) Receive(letter Letter) {
 		at, _ := l.Addressee(snd.shard.Slots)
 		snd.shard.Clearer.Redeem(l.Voucher, at, htlc.PaymentID{}, func() { snd.Receive(&l.Result) })
 	case *returned:
-		snd.Undelivered(l.Hash, l.Amount)
+		snd.takeReturned(l)
 	}
 }
 

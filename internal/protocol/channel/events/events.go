@@ -43,11 +43,13 @@ type (
 		// Paid is the amount of a settled one, before any opening fee.
 		Paid ln.Msat
 	}
-	// Returned says that the peer has given back an HTLC whose preimage it had shown, off chain.
+	// Returned says that the peer has given back an HTLC whose preimage it had shown.
 	Returned struct {
 		Origin []byte
 		Hash   ln.Hash
 		Amount ln.Msat
+		// OnChain says that it has timed out there. A peer that forwarded it has then paid its payee all the same.
+		OnChain bool
 	}
 	// Refunded is Reversed for the incoming HTLC of a forward.
 	Refunded htlc.Reversal
