@@ -10,4 +10,4 @@ Found by the model that tested a wallet's life.
 
 **Test.** `TestAPurchaseBehindAnotherLeavesTheSpareRoom` and `TestPurchasesThatComeTogetherBringTheSpareRoomOnce`.
 
-**Cost.** Each payment of a burst still pays its fee, since each still has a splice of its own (report-7).
+**Cost.** Each payment of a burst still pays its own fee.

@@ -25,9 +25,14 @@ func (a *arrival) showEveryNote(results []*lnwire.ArrivalResult) {
 }
 
 func TestARestoredHubPaysOnlyTheQueuedPushesThatNoLostSpliceHasDelivered(t *testing.T) {
+	t.Run("joined", func(t *testing.T) { restoreAmidQueuedPushes(t, rig.Options{}) })
+	t.Run("one by one", func(t *testing.T) { restoreAmidQueuedPushes(t, onePushASplice) })
+}
+
+func restoreAmidQueuedPushes(t *testing.T, phone rig.Options) {
 	for _, knowsThem := range []bool{false, true} {
 		for lostBlocks := range 10 {
-			a := newArrival(t, rig.Options{}, rig.Options{})
+			a := newArrival(t, rig.Options{}, phone)
 			a.richPayer()
 			backup := a.hub.Backup()
 			for range 3 {
@@ -119,7 +124,7 @@ func TestANoteOutlastsManyLaterClosesOfItsPeer(t *testing.T) {
 // An operator who reads that the peer is owed pays it by hand.
 func TestAPushThatItsNoteHasHadRepaidIsNoLongerListedAsOwed(t *testing.T) {
 	for _, archived := range []bool{false, true} {
-		a := newArrival(t, rig.Options{}, rig.Options{})
+		a := newArrival(t, rig.Options{}, onePushASplice)
 		a.richPayer()
 		for range 3 {
 			a.payByPolicy(a.phone.Node, tooLarge)

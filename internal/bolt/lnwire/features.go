@@ -62,6 +62,8 @@ const (
 	StandingOrders Feature = 392
 	// QueuedPushes lets a push wait for its channel's funding or earlier splices, and has its debt note renewed after each.
 	QueuedPushes Feature = 394
+	// JoinedPushes says that the node takes several payments in the push of one splice.
+	JoinedPushes Feature = 406
 	// SmallReserve makes the buyer's reserve in a channel that a hub funds for it the dust limit. It needs FixedKeys.
 	SmallReserve Feature = 396
 	// PreimageNotices says that the node takes a preimage from preimage_notice, ahead of update_fulfill_htlc.
@@ -88,7 +90,7 @@ func Offered() Features {
 	return Features(nil).
 		Require(DataLossProtect, VarOnion, StaticRemoteKey, PaymentSecret, ChannelType).
 		Offer(BasicMPP, LargeChannels, Anchors, AnySegwit, Quiesce, ProvideStorage, ScidAlias, ZeroConf, Keysend, Splice, Settlements, PrepaidClaims, SharedFee, Resets, Lingering, Allowances, Withdrawals, ClaimWindow, BatchedPayouts, FixedKeys, LocalOnions, GivesDraftScripts, SpliceOnArrival, QueuedPushes, SmallReserve).
-		Offer(TowerKeys, DelayedRefunds, StandingOrders, PreimageNotices, BlindedRelays, RouteBlinding, LocalRelays, OnionMessages, MessageRouting)
+		Offer(TowerKeys, DelayedRefunds, StandingOrders, PreimageNotices, BlindedRelays, RouteBlinding, LocalRelays, OnionMessages, MessageRouting, JoinedPushes)
 }
 
 // AnchorChannel returns the channel_type that we use. Add ScidAlias to it with Require.

@@ -132,6 +132,8 @@ type RollCall struct {
 	FundingKey curve.Point
 	// Push is the part of HubDelta that goes to the member, or zero.
 	Push Push
+	// Joined has the further payments in Push. The rest of its amount is for its own hash.
+	Joined []Push
 	Extension
 }
 
@@ -143,6 +145,7 @@ func (m *RollCall) layout(c *Coder) {
 	c.SignedSat("hub_delta", &m.HubDelta)
 	c.Fixed(m.FundingKey[:])
 	m.Push.code(c)
+	codeJoined(c, &m.Joined)
 }
 
 // ProvenInput is a P2WPKH coin, with a signature that shows the sender can spend it.

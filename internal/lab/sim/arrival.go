@@ -9,6 +9,8 @@ import (
 	"harborlane.example/spliced/internal/bolt/lnwire"
 	"harborlane.example/spliced/internal/chain"
 	"harborlane.example/spliced/internal/contract/op"
+
+	"github.com/btcsuite/btcd/chainhash/v2"
 )
 
 // This file has the rules for a payment that the hub collects first, and then delivers as the push of a splice or a new channel.
@@ -57,11 +59,20 @@ func (k *link) noteArrival(message lnwire.Message) {
 		}
 	case *lnwire.RollCall:
 		if e := k.endFor(m); e != nil && k.node == k.hub {
-			e.calledPush = m.Push
+			e.called = &lnwire.RollCall{Push: m.Push, Joined: slices.Clone(m.Joined)}
 		}
 	case *lnwire.AttemptStart:
 		if e := k.endFor(m); e != nil && k.node == k.hub {
-			e.pushes[m.TxID] = e.calledPush
+			e.notePushes(m.TxID)
+		}
+	}
+}
+
+func (c *channel) notePushes(tx chainhash.Hash) {
+	if m := c.called; m != nil {
+		c.pushes[tx], c.pushedParts[tx] = m.Push, m.Push.Parts(m.Joined)
+		if len(m.Joined) > 0 {
+			c.count("splices that push several payments")
 		}
 	}
 }
@@ -93,9 +104,11 @@ func (e *end) pushedIn(f *funding) ln.Sat {
 func (p *payment) pushedOnChain() (bySplice, byOpening ln.Msat) {
 	w, hash := p.from.world, p.order.Hash
 	for _, c := range w.channels {
-		for id, push := range c.pushes {
-			if push.Hash == hash && w.depth(id) >= chain.FinalDepth {
-				bySplice += push.Amount.Msat()
+		for id, parts := range c.pushedParts {
+			for _, push := range parts {
+				if push.Hash == hash && w.depth(id) >= chain.FinalDepth {
+					bySplice += push.Amount.Msat()
+				}
 			}
 		}
 		if w.depth(c.first.at.Hash) >= chain.FinalDepth && slices.ContainsFunc(c.proposal.Repays, func(r lnwire.Repayment) bool { return r.Hash == hash }) {

@@ -37,9 +37,10 @@ type channel struct {
 	flooded bool
 	// wanted has the inbound capacities that its phone has offered the right price for.
 	wanted []ln.Sat
-	// calledPush is that of the hub's last roll call, and pushes has the one in each settlement's transaction.
-	calledPush lnwire.Push
-	pushes     map[chainhash.Hash]lnwire.Push
+	// called has the push of the hub's last roll call, pushes the one in each settlement's transaction, and pushedParts its payments.
+	called      *lnwire.RollCall
+	pushedParts map[chainhash.Hash][]lnwire.Push
+	pushes      map[chainhash.Hash]lnwire.Push
 	// censored has the blocks that its fundings' spends were kept out of, and censoredUntil is the last that will be.
 	censored      map[int32]bool
 	censoredUntil int32
@@ -184,6 +185,7 @@ func (k *link) addChannel(proposal *lnwire.OpenChannel, at wire.OutPoint) *chann
 	c := &channel{world: k.world, id: ln.NewChannelID(at), proposal: proposal, first: first, fundings: map[chainhash.Hash]*funding{at.Hash: first}}
 	c.reserves = [2]ln.Sat{k.conn.reserves[proposal.ID], proposal.Reserve}
 	c.since, c.censored, c.pushes = k.other.knownTip(), map[int32]bool{}, map[chainhash.Hash]lnwire.Push{}
+	c.pushedParts = map[chainhash.Hash][]lnwire.Push{}
 	for side, n := range []*node{k.node, k.other.node} {
 		c.ends[side] = &end{
 			channel: c, node: n, side: side, contents: map[uint64]content{0: {}}, numbers: map[chainhash.Hash]uint64{},

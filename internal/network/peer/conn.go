@@ -11,6 +11,7 @@ import (
 
 	"github.com/btcsuite/btcd/chainhash/v2"
 
+	"harborlane.example/spliced/internal/base/format"
 	"harborlane.example/spliced/internal/base/ln"
 	"harborlane.example/spliced/internal/bolt/lnwire"
 	"harborlane.example/spliced/internal/bolt/noise"
@@ -141,6 +142,9 @@ func (m *Manager) SetTrampoline(price ln.Policy) { m.trampoline.Store(&price) }
 
 func initFor(cfg *Config) *lnwire.Init {
 	features := lnwire.Offered()
+	if !format.Has(format.JoinedPushes) {
+		features = features.Without(lnwire.JoinedPushes)
+	}
 	if cfg.Metered {
 		features = features.Offer(lnwire.Metered)
 	}

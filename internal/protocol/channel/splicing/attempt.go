@@ -49,7 +49,7 @@ func (p *part) obstacle() string {
 func (p *part) startAttempt(number uint32) {
 	sp := p.sp
 	at, _ := p.end.layout().Locate(sp.node.Txs.Tx(p.Draft)) // the member checked it, and the hub built it
-	p.attempt = &settlementCandidate{Candidate: Candidate{FundingOutput: p.Planned, Request: p.Request, Fee: p.Own.Fee, Push: p.Push}, attempt: number}
+	p.attempt = &settlementCandidate{Candidate: Candidate{FundingOutput: p.Planned, Request: p.Request, Fee: p.Own.Fee, Push: p.Push, Joined: p.Joined}, attempt: number}
 	p.attempt.OutPoint = wire.OutPoint{Hash: p.Draft, Index: at.Output}
 	sp.pause.GoQuiet(sp.node.Clock())
 }

@@ -26,6 +26,8 @@ type Candidate struct {
 	Fee     ln.Sat `cbor:"4,keyasint,omitzero"`
 	// Push is the payment that it delivers to the member, if any. Its Stake includes that.
 	Push lnwire.Push `cbor:"20,keyasint,omitzero"`
+	// Joined is as in the roll call.
+	Joined []lnwire.Push `cbor:"45,keyasint,omitzero"`
 }
 
 func (k *Candidate) base() *Candidate { return k }
@@ -205,7 +207,7 @@ func (k *Candidate) conflicted(node *base.Node) bool { return node.Final(k.fate(
 // adopt makes a candidate the funding, and ends the requests that it carries out.
 func (sp *Splicer) adopt(k *Candidate) {
 	k.ConfirmedAt = k.fate(sp.node).ConfirmedAt
-	if r := sp.pushOf(k.Push.Hash); r != nil && k.Request == 0 && r.Push == k.Push { // It was let go while k was taken for dead.
+	if r := sp.pushOf(k.Push.Hash); r != nil && k.Request == 0 && r.push() == k.Push { // It was let go while k was taken for dead.
 		k.Request = r.ID
 	}
 	sp.host.Raise((*events.Resized)(sp.Resized(k)))

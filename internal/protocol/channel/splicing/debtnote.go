@@ -56,7 +56,7 @@ func (sp *Splicer) NoteFundings(hash ln.Hash) []wire.OutPoint {
 	likeliest, _ := sp.likeliest()
 	for k := range sp.Candidates {
 		switch {
-		case k.Push.Hash == hash:
+		case k.delivers(hash):
 		case k == likeliest:
 			all = slices.Insert(all, 0, k.OutPoint)
 		default:

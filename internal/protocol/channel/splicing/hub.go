@@ -273,10 +273,11 @@ func (s *hubSplice) callRoll() {
 	err := s.plan(r, common)
 	switch {
 	case err == nil:
-		s.Phase, s.Push = called, r.push()
+		s.Phase, s.Push, s.Joined = called, r.push(), r.joined()
 		r.countCall(s.Roll)
 		s.ask(&lnwire.RollCall{
 			On: s.sp.host.On(), Settlement: s.Roll, FeeRate: s.Rate, Request: s.PeerRequest, HubDelta: s.Own.Delta, FundingKey: s.Planned.LocalKey, Push: s.Push,
+			Joined: s.Joined,
 		})
 	case errors.Is(err, errWaiting):
 	case r == nil || s.PeerRequest == 0:

@@ -3,8 +3,10 @@ package splicing
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
+	"harborlane.example/spliced/internal/base/format"
 	"harborlane.example/spliced/internal/base/ln"
 	"harborlane.example/spliced/internal/bolt/lnwire"
 	"harborlane.example/spliced/internal/chain"
@@ -111,6 +113,8 @@ func (e *memberSession) receiveRollCall(m *lnwire.RollCall) {
 		r.hinder(refusal.Error())
 	} else if m.Push.Amount > max(0, m.HubDelta) {
 		refusal = errors.New("the hub pushes more than it adds")
+	} else if len(m.Joined) > 0 && (len(m.Joined) > maxQueuedPushes || m.Push.Parts(m.Joined) == nil || !format.Has(format.JoinedPushes)) {
+		refusal = errors.New("the push cannot be divided among the payments that it names")
 	} else if !curve.Valid(m.FundingKey) || m.FeeRate < ln.MinFeeRate {
 		refusal = errors.New("the roll call has a bad key or fee rate")
 	} else if err := sp.node.Accept.CheckSize(sp.host.Funding().Capacity+m.HubDelta, m.HubDelta-r.bought(m.Request)); err != nil {
@@ -126,7 +130,7 @@ func (e *memberSession) receiveRollCall(m *lnwire.RollCall) {
 	s.join(m.Settlement, m.FeeRate)
 	s.Pace = pace{Market: sp.node.Market(), Since: sp.node.Height}
 	s.Request, s.Planned.RemoteKey, s.Planned.Stake.RemoteDelta = m.Request, m.FundingKey, m.HubDelta
-	s.Push = m.Push
+	s.Push, s.Joined = m.Push, slices.Clone(m.Joined)
 	s.setInRound(true)
 	sp.splice = s
 }

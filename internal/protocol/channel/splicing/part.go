@@ -27,8 +27,9 @@ type part struct {
 	Own     splice.Share
 	Request uint64
 	Draft   chainhash.Hash
-	// Push is that of the roll call.
-	Push lnwire.Push
+	// Push and Joined are those of the roll call.
+	Push   lnwire.Push
+	Joined []lnwire.Push
 	// Over says that it holds nothing but dead candidates, and takes no more drafts.
 	Over bool
 

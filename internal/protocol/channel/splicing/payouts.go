@@ -58,6 +58,7 @@ func (sp *Splicer) Splices() []op.Splice {
 		return nil
 	}
 	list := []op.Splice{sp.Request.describe()}
+	list = append(list, sp.Request.ridersAs(list[0])...)
 	for _, r := range slices.Concat(sp.Payouts, sp.Pushes) {
 		list = append(list, r.describe())
 	}

@@ -27,7 +27,7 @@ import (
 // The one after those is the last, since each that fails can cost the hub a transaction.
 var pushRests = [...]time.Duration{5 * time.Second, time.Minute, 10 * time.Minute}
 
-// maxQueuedPushes bounds those that wait behind a channel's request. Each takes three blocks.
+// maxQueuedPushes bounds those that wait behind a channel's request. It also bounds the riders of one.
 const maxQueuedPushes = 16
 
 // TakesPushes reports whether the channel could be given a push, now or once it has fewer.
@@ -137,15 +137,23 @@ func (sp *Splicer) pushOf(hash ln.Hash) *request {
 		if r.Push.Amount > 0 && r.Push.Hash == hash {
 			return r
 		}
+		if i := slices.IndexFunc(r.Riders, func(other rider) bool { return other.Push.Hash == hash }); i >= 0 {
+			return r.asRequest(r.Riders[i])
+		}
 	}
 	return nil
 }
 
+// push includes those of the riders. It takes a nil request.
 func (r *request) push() lnwire.Push {
 	if r == nil {
 		return lnwire.Push{}
 	}
-	return r.Push
+	whole := r.Push
+	for _, other := range r.Riders {
+		whole.Amount += other.Push.Amount
+	}
+	return whole
 }
 
 // pushedToUs is what a push adds to our balance. Only a hub pushes.
@@ -178,9 +186,13 @@ func (sp *Splicer) pursuePush() (wake time.Time) {
 	case r.Tries > len(pushRests):
 		r.finish(op.SpliceFailed, fmt.Sprintf("%d settlements came to nothing: %s", r.Tries, r.Reason))
 		return wake
+	case len(r.Riders) > 0 && !sp.peerJoinsPushes():
+		r.finish(op.SpliceFailed, "the peer no longer takes several payments in one splice")
+		return wake
 	case r.rest.pending(sp.node):
 		return r.rest.at
 	}
+	r.joinPushes()
 	if err := CheckFee(lsps.Arrival.Cost(sp.node.Market()), r.FeeLimit); err != nil {
 		r.hinder(err.Message)
 	} else {
@@ -221,12 +233,14 @@ func DecidePush(store group.Store, alias ln.ShortID, debt *events.Unpushed) *op.
 // ShowsPush reports whether the channel's view has a payment's push as pending.
 func (sp *Splicer) ShowsPush(hash ln.Hash) bool {
 	k, _ := sp.likeliest()
-	return k != nil && k.Push.Hash == hash
+	return k != nil && k.delivers(hash)
 }
 
-// notePushLocked pays the invoice whose money a candidate has brought us.
+// notePushLocked pays the invoices whose money a candidate has brought us.
 func (sp *Splicer) notePushLocked(k *Candidate) {
-	if gained := sp.pushedToUs(k.Push); gained > 0 {
-		sp.host.Raise(&events.Reversed{Hash: k.Push.Hash, Amount: -gained.Msat()})
+	for _, push := range k.Push.Parts(k.Joined) {
+		if gained := sp.pushedToUs(push); gained > 0 {
+			sp.host.Raise(&events.Reversed{Hash: push.Hash, Amount: -gained.Msat()})
+		}
 	}
 }

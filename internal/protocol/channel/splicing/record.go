@@ -68,6 +68,7 @@ type partRecord struct {
 	DraftedAt          int32          `cbor:"16,keyasint,omitzero"`
 	Pace               pace           `cbor:"17,keyasint,omitzero"`
 	Push               lnwire.Push    `cbor:"20,keyasint,omitzero"`
+	Joined             []lnwire.Push  `cbor:"45,keyasint,omitzero"`
 	TriedAt            int32          `cbor:"21,keyasint,omitzero"`
 	Superseded         bool           `cbor:"22,keyasint,omitzero"`
 	Half               uint64         `cbor:"23,keyasint,omitzero"`
@@ -148,7 +149,7 @@ func (r *candidateRecord) standard() *standardCandidate {
 
 func (r *Record) putPart(p *part) {
 	r.LockSent, r.LockGot, r.Owed = p.Lock.Sent, p.Lock.Got, p.Owed
-	r.Part = &partRecord{FundingOutput: p.Planned, Roll: p.Roll, Rate: p.Rate, Request: p.Request, Draft: p.Draft, Over: p.Over, Push: p.Push}
+	r.Part = &partRecord{FundingOutput: p.Planned, Roll: p.Roll, Rate: p.Rate, Request: p.Request, Draft: p.Draft, Over: p.Over, Push: p.Push, Joined: p.Joined}
 	for _, k := range p.Candidates {
 		r.Candidates = append(r.Candidates, &candidateRecord{
 			Candidate: k.Candidate, Roll: p.Roll, Asked: k.Phase == asked, Signed: k.Phase == memberSigned,
@@ -160,7 +161,7 @@ func (r *Record) putPart(p *part) {
 func (r *Record) getPart(p *part) {
 	p.Lock, p.Owed = lock{Sent: r.LockSent, Got: r.LockGot}, r.Owed
 	p.Planned, p.Roll, p.Rate, p.Request, p.Draft = r.Part.FundingOutput, r.Part.Roll, r.Part.Rate, r.Part.Request, r.Part.Draft
-	p.Over, p.Push = r.Part.Over, r.Part.Push
+	p.Over, p.Push, p.Joined = r.Part.Over, r.Part.Push, r.Part.Joined
 	for _, stored := range r.Candidates {
 		k := &settlementCandidate{Candidate: stored.Candidate}
 		if stored.Signed {

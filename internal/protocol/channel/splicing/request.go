@@ -45,6 +45,8 @@ type request struct {
 	// Push is the part of a hub's splice-in that it owes the member. Tries then counts its settlements, of which calledIn is the last.
 	Push     lnwire.Push `cbor:"20,keyasint,omitzero"`
 	calledIn uint64
+	// Riders are the further pushes that it delivers. Amount and FeeLimit include theirs.
+	Riders []rider `cbor:"22,keyasint,omitzero"`
 
 	sp    *Splicer
 	retry retry
@@ -238,6 +240,7 @@ func (r *request) finish(status op.SpliceStatus, reason string) *op.Splice {
 	}
 	sp, v := r.sp, r.Splice
 	v.Status, v.Reason = status, reason
+	r.finishRiders(v)
 	r.handOverPush(&v)
 	sp.node.Store.Put(requestKey(sp.host.Alias(), v.Key), codec.Marshal(&v))
 	if v.Amount > 0 && r != sp.Displaced {

@@ -29,7 +29,7 @@ func (sp *Splicer) likeliest() (best *Candidate, stands Standing) {
 func (sp *Splicer) ToppingUp() (sum ln.Sat) {
 	for r := range sp.unfinished {
 		if r.Push.Amount > 0 {
-			sum += r.Amount - r.Push.Amount
+			sum += r.Amount - r.push().Amount
 		}
 	}
 	return sum
