@@ -172,7 +172,8 @@ func (s *treasurer) idleChannels(limit int) (aliases []ln.ShortID) {
 }
 
 func (s *treasurer) reclaimable(idle channel.Idleness, local ln.Msat) ln.Sat {
-	return s.Treasury.Reclaimable(s.shared.Date(), idle.LastUsed, idle.LastReclaim, local.Sat())
+	// It goes by the clock, since the date may still follow a former leader's that was fast.
+	return s.Treasury.Reclaimable(s.shared.Now, idle.LastUsed, idle.LastReclaim, local.Sat())
 }
 
 func (s *treasurer) exempt(peer ln.NodeID) bool {
