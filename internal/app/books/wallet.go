@@ -3,6 +3,7 @@ package books
 import (
 	"slices"
 
+	"harborlane.example/spliced/internal/base/format"
 	"harborlane.example/spliced/internal/base/ln"
 	"harborlane.example/spliced/internal/contract/group"
 	"harborlane.example/spliced/internal/contract/op"
@@ -39,7 +40,7 @@ func ReadWallet(source Source, height int32) (*Wallet, error) {
 		booked.Deposits = slices.Clone(tx.Deposits)
 		w.Txs, txs = append(w.Txs, tx), append(txs, unexplained(&booked))
 	})
-	w.Shard = ask[op.ShardBooks](x, group.Shard(0), &op.GetBooks{})
+	w.Shard = ask[op.ShardBooks](x, group.Shard(0), &op.GetBooks{AsStored: format.Has(format.StoredBooks)})
 	x.shards = []*op.ShardBooks{w.Shard}
 	x.chain(txs)
 	w.Splices, w.Openings, w.Closed = wholeTable[op.Splice](x, op.SpliceTable), wholeTable[op.Opening](x, op.OpeningTable), wholeTable[op.ChannelBooks](x, op.ClosedTable)

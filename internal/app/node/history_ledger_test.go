@@ -1,6 +1,7 @@
 package node
 
 import (
+	"context"
 	"slices"
 	"testing"
 	"testing/synctest"
@@ -13,6 +14,7 @@ import (
 	"harborlane.example/spliced/internal/base/ln"
 	"harborlane.example/spliced/internal/bolt/bolt3"
 	"harborlane.example/spliced/internal/bolt/lnwire"
+	"harborlane.example/spliced/internal/cluster/replica"
 	"harborlane.example/spliced/internal/contract/group"
 	"harborlane.example/spliced/internal/contract/op"
 	"harborlane.example/spliced/internal/lab/rig"
@@ -190,5 +192,20 @@ func TestTheWalletAndTheShardAreReadUntilTheyAgree(t *testing.T) {
 		_, totals, err = n.holdings(t.Context(), &op.GetWallet{})
 		require.NoError(t, err)
 		require.NotEmpty(t, totals.Stale)
+	})
+}
+
+// onlyReads fails a request that would wait for the chain.
+type onlyReads struct{ phoneHost }
+
+func (o onlyReads) Call(ctx context.Context, id replica.GroupID, request any) (any, error) {
+	require.Equal(o.h.t, op.Reads, op.EffectOf(request), "%T", request)
+	return o.phoneHost.Call(ctx, id, request)
+}
+
+func TestTheHistoryWaitsForNoBlock(t *testing.T) {
+	onHandset(t, func(h *handset) {
+		h.node.host = onlyReads{phoneHost{h: h}}
+		require.NotEmpty(t, h.history())
 	})
 }

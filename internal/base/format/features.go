@@ -93,6 +93,8 @@ const (
 const (
 	// AmendedRows is the index of the payments and invoices whose money has not all stayed where it went, and op.Timeline's list of them.
 	AmendedRows Feature = 10
+	// StoredBooks is op.GetBooks.AsStored.
+	StoredBooks Feature = 10
 	// WalletSplices is op.WalletTx.Spliced.
 	WalletSplices Feature = 10
 	// BalanceCuts is op.Cut, and op.Unshown.Share.

@@ -10,7 +10,10 @@ import (
 )
 
 // GetBooks asks a shard for its ShardBooks, or the control group for its WalletBooks.
-type GetBooks struct{}
+type GetBooks struct {
+	// AsStored has a shard answer at once, however many blocks it has yet to read.
+	AsStored bool `cbor:"1,keyasint,omitzero"`
+}
 
 // WalletBooks is what the wallet's coins are worth in the blocks up to Height.
 type WalletBooks struct {

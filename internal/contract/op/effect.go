@@ -37,6 +37,13 @@ func (e Effect) Serves() bool { return e > Tends }
 
 func (s *Scoped) Effect() Effect { return EffectOf(s.Request) }
 
+func (r *GetBooks) Effect() Effect {
+	if r.AsStored {
+		return Reads
+	}
+	return Looks
+}
+
 func (*CheckToken) Effect() Effect      { return Reads }
 func (*FindKey) Effect() Effect         { return Reads }
 func (*GetDuty) Effect() Effect         { return Reads }
@@ -64,7 +71,6 @@ func (*ListWithdrawals) Effect() Effect { return Reads }
 func (*ReadEvents) Effect() Effect      { return Reads }
 func (*ReadTimeline) Effect() Effect    { return Reads }
 
-func (*GetBooks) Effect() Effect        { return Looks }
 func (*GetCapital) Effect() Effect      { return Looks }
 func (*GetCensus) Effect() Effect       { return Looks }
 func (*GetLoad) Effect() Effect         { return Looks }
