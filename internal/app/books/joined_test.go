@@ -83,7 +83,7 @@ func TestAPhoneRefusesAPushThatNamesMoreThanItBrings(t *testing.T) {
 		a := newArrival(t, rig.Options{}, rig.Options{})
 		rig.Edit(a.phone.Far.Out, func(m *lnwire.RollCall) { m.Joined = []lnwire.Push{{Hash: ln.Hash{1}, Amount: amount}} })
 		a.send()
-		require.Contains(t, string(rig.Last[*lnwire.RollEnd](a.phone.Out).Reason), "cannot be divided")
+		require.Contains(t, rig.Last[*lnwire.RollEnd](a.phone.Out).Reason, "cannot be divided")
 		require.Empty(t, a.phone.View().Candidates)
 	}
 }
