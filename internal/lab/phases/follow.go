@@ -106,7 +106,7 @@ type walk struct {
 	now Instant
 }
 
-// follow takes the two round trips with each peer. It fails if a message is missing, as after a reconnection, or if a notice overtook them.
+// follow takes the two round trips with each peer. It fails if a message is missing, as after a reconnection.
 func follow(pay payment, hub, peers side) (_ *path, ok bool) {
 	w := &walk{path: path{payment: pay, phases: map[Phase]time.Duration{}, onMachine: map[int]time.Duration{}}, hub: hub, peers: peers, now: pay.Due}
 	if w.at = peers.byMark[message{pay.Hash, add, true}]; w.at == nil {
@@ -121,8 +121,13 @@ func follow(pay payment, hub, peers side) (_ *path, ok bool) {
 	w.answer(commit)
 	w.answer(revoke)
 	w.send(peers.byMark[message{pay.Hash, fulfil, true}])
-	w.forward(fulfil)
-	w.send(w.at)
+	arrival := w.forward(fulfil)
+	if early := peers.byMark[message{pay.Hash, notice, false}]; early != nil && w.at != nil {
+		w.until(Computing, min(arrival.Ended, early.Began))
+		w.cross(early, PeersTurn)
+	} else {
+		w.send(w.at)
+	}
 	if w.at == nil || w.now > pay.Ended {
 		return nil, false
 	}
@@ -184,9 +189,15 @@ func (w *walk) send(out *sighting) {
 	if w.atHub() {
 		to, turn = w.peers, PeersTurn
 	}
-	if w.at = to.byMark[message{out.Mark, out.Kind, false}]; w.at != nil {
-		w.until(Network, min(w.now+Instant(out.log.OneWay+w.at.log.OneWay), w.at.Began))
-		w.until(turn, w.at.Began)
+	w.cross(to.byMark[message{out.Mark, out.Kind, false}], turn)
+}
+
+// cross goes over the network, to the Step that read a message.
+func (w *walk) cross(in *sighting, turn Phase) {
+	out := w.at
+	if w.at = in; in != nil {
+		w.until(Network, min(w.now+Instant(out.log.OneWay+in.log.OneWay), in.Began))
+		w.until(turn, in.Began)
 	}
 }
 
@@ -200,23 +211,24 @@ func (w *walk) leave() {
 	}
 }
 
-// forward goes to the hub's other channel. The letter is taken to be in the first mail from its shard after the gate.
-func (w *walk) forward(k kind) {
+// forward goes to the hub's other channel, and returns the Step that got the letter. That is taken to be in the first mail from its shard after the gate.
+func (w *walk) forward(k kind) (arrival step) {
 	from, out := w.at, w.hub.byMark[message{w.Hash, k, true}]
 	if from == nil || out == nil {
 		w.at = nil
-		return
+		return step{}
 	}
 	if from.log == out.log {
 		w.at = out
-		return
+		return from.step
 	}
 	w.leave()
-	steps, arrived := out.log.Steps[:out.Step], out.Began
+	steps, arrival := out.log.Steps[:out.Step], out.step
 	first, _ := slices.BinarySearchFunc(steps, w.now, func(s step, t Instant) int { return cmp.Compare(s.Began, t) })
 	if i := slices.IndexFunc(steps[first:], func(s step) bool { return s.Mail&mailBit(from.log.Group) != 0 }); i >= 0 {
-		arrived = steps[first+i].Began
+		arrival = steps[first+i]
 	}
 	w.at = out
-	w.until(Mail, arrived)
+	w.until(Mail, arrival.Began)
+	return arrival
 }

@@ -57,7 +57,7 @@ func (a *actor) step(wait time.Duration, event any, says ...lnwire.Message) any 
 }
 
 // play makes one payment, from a payer 30 ms away over machines 0 and 1 to a payee 10 ms away.
-func play(hash ln.Hash, payeeIsReady bool) []Table {
+func play(hash ln.Hash, payeeIsReady, noticed bool) []Table {
 	atHub, atPeers := []*Recorder{{}, {}}, new(Recorder)
 	payer, in, out, payee := newActor(atPeers, 1, 30*ms), newActor(atHub[0], 1, 0), newActor(atHub[1], 2, 0), newActor(atPeers, 1, 10*ms)
 	first, second, n := lnwire.On{ID: ln.ChannelID{1}}, lnwire.On{ID: ln.ChannelID{1, 31: 1}}, byte(0)
@@ -86,15 +86,21 @@ func play(hash ln.Hash, payeeIsReady bool) []Table {
 	e = payee.step((10+1)*ms, e, fulfils(second))
 	out.step((10+7)*ms, e)
 	e = in.step(20*ms, &group.Message{From: 2}, fulfils(first))
-	payer.step((30+1)*ms, e)
-	atPeers.Paid(hash, due)
+	if noticed { // It left as that Step ended, 3 ms before the gate opened.
+		payer.step((30+1-3)*ms, &peer.Received{Messages: []lnwire.Message{&lnwire.PreimageNotice{On: first, HTLC: 7}}})
+		atPeers.Paid(hash, due)
+		payer.step(0, e)
+	} else {
+		payer.step((30+1)*ms, e)
+		atPeers.Paid(hash, due)
+	}
 	always := Period{"Peak", func(Instant) bool { return true }}
 	return Tabulate([]Trace{atHub[0].Trace(), atHub[1].Trace()}, []Trace{atPeers.Trace()}, 4, []Period{always})
 }
 
 func TestEveryMomentOfAPaymentGoesToItsPhase(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		tables := play(ln.Hash{sampleOf}, true)
+		tables := play(ln.Hash{sampleOf}, true, false)
 		require.Len(t, tables, 1)
 		require.Equal(t, Means{
 			Phases: map[Phase]float64{Network: 160, Offering: 100, Turn: 28, Mail: 40, Computing: 12, Gate: 18, Round: 50, PeersTurn: 4, PeersStep: 25},
@@ -106,10 +112,17 @@ func TestEveryMomentOfAPaymentGoesToItsPhase(t *testing.T) {
 	})
 }
 
+func TestANoticeSparesAPaymentItsLastGate(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		got := play(ln.Hash{sampleOf}, true, true)[0].Typical
+		require.Equal(t, []float64{434, 15, 160, 12}, []float64{got.All, got.Phases[Gate], got.Phases[Network], got.Phases[Computing]})
+	})
+}
+
 func TestOnlySampledPaymentsToAReadyPayeeAreFollowed(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		require.Empty(t, play(ln.Hash{sampleOf + 1}, true))
-		require.Empty(t, play(ln.Hash{sampleOf}, false))
+		require.Empty(t, play(ln.Hash{sampleOf + 1}, true, false))
+		require.Empty(t, play(ln.Hash{sampleOf}, false, false))
 	})
 }
 

@@ -66,6 +66,8 @@ const (
 	commit
 	revoke
 	fulfil
+	// notice is seen only by the payer, since the hub sends it ahead of the gate.
+	notice
 )
 
 // note is a message on a channel that has a sampled HTLC. Both ends give it the same Mark, which for an update is its HTLC's hash.
@@ -233,6 +235,11 @@ func (s *shard) see(messages []lnwire.Message, out bool) {
 			if hash, ok := s.close(channel, m.HTLC, !out); ok {
 				s.notes = append(s.notes, note{Channel: channel, Mark: hash, Kind: fulfil, Out: out})
 			}
+		case *lnwire.PreimageNotice:
+			channel := channelMark(&m.ID)
+			if i := s.find(channel, m.HTLC, !out); i >= 0 {
+				s.notes = append(s.notes, note{Channel: channel, Mark: s.open[channel][i].hash, Kind: notice, Out: out})
+			}
 		case *lnwire.UpdateFailHTLC:
 			s.close(channelMark(&m.ID), m.HTLC, !out)
 		}
@@ -257,9 +264,12 @@ func (s *shard) seeRound(channel mark, k kind, random []byte, out bool) {
 	}
 }
 
+func (s *shard) find(channel mark, id uint64, offered bool) int {
+	return slices.IndexFunc(s.open[channel], func(h htlc) bool { return h.id == id && h.offered == offered })
+}
+
 func (s *shard) close(channel mark, id uint64, offered bool) (hash mark, ok bool) {
-	open := s.open[channel]
-	i := slices.IndexFunc(open, func(h htlc) bool { return h.id == id && h.offered == offered })
+	open, i := s.open[channel], s.find(channel, id, offered)
 	if i < 0 {
 		return 0, false
 	}
