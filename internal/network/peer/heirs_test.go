@@ -70,7 +70,9 @@ func TestAMachineThatIsCutOffHasItsPeersAskTheHeir(t *testing.T) {
 
 func TestOnlyASignatureIsAskedAfterEarlyAndOnlyOnce(t *testing.T) {
 	t.Parallel()
-	s := newSuccession(t, neverInDoubt)
+	limits := neverInDoubt
+	limits.Idle *= 2 // An idle link then waits half an hour even with the most jitter.
+	s := newSuccession(t, limits)
 	link := s.near.(*session)
 	dueIn := func() time.Duration {
 		link.mu.Lock()
