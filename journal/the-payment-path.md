@@ -69,3 +69,5 @@ Channels with BOLT 3's derived keys still wait in a coroutine for those keys.
 
 **The collector.** A channel is one object with about a hundred pointers, most of them into itself. All marking took 5 us a payment in that profile, and we reckon channels at a quarter of it, so we did not rebuild them.
 This part still makes about 4 kB of garbage: 1.2 of messages to peers, 0.7 of HTLCs, 1.3 of letters and 0.6 of onions. Reusing the messages would save under 1 us, and was not built.
+
+**Full onions, and every amount above dust.** One small run had the same profile, but for an onion's ECDH, which was about 7% of the hub. Its factor is the node's key and its point is new each time, so no table serves it. We changed nothing for that case.
