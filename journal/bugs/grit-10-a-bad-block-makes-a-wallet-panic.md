@@ -6,7 +6,7 @@ Found by the model that tested misbehaving storage. One bit changed in the block
 
 **Fix.** A Step's panic is not passed on once the store has failed, and the node stops with the store's error. That costs nothing.
 
-**What remains.** In 3 of 25 later runs of the script, one start panicked inside pebble. A compaction that `pebble.Open` has begun meets the bad block and breaks the DB. By reading, the fence then fails one of `Open`'s own writes, and `Open` closes the file cache under that compaction.
-That needs no vault. The fix to try is for `fencedFS.change` to park an `Open` that is under way, as `DB.abandon` parks a compaction. It has no test yet.
+**A second cause.** In 3 of 25 later runs of the script, one start panicked inside pebble, which needs no vault. A compaction that `pebble.Open` had begun met the bad block and broke the DB. The fence then refused one of `Open`'s own writes, and `Open` closed the file cache under that compaction.
+The fence now parks such an `Open`, as it does a compaction. A write of `Open`'s that really fails in that moment could still do the same, which has not been seen.
 
-**Test.** `TestAPanicThatFollowsAFailedReadEndsInThatError`.
+**Tests.** `TestAPanicThatFollowsAFailedReadEndsInThatError` and `TestAnOpenThatTheFenceRefusesNeverReturns`. `TestAStartWhoseCompactionMeetsDamageEndsInAnError` plays the race itself, and panicked within 300 starts without the fix.

@@ -105,6 +105,7 @@ func openDB(fs vfs.FS, dir string, cacheBytes int64, mode openMode) (*DB, error)
 	db.options = options
 	return db, db.end(db.await(func() (err error) {
 		db.pebble, err = pebble.Open(dir, options)
+		db.files.opened.Store(true)
 		return err
 	}))
 }

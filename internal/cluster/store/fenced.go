@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"sync"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
@@ -20,16 +21,22 @@ type fencedFS struct {
 	// changing is held for reading by each change.
 	changing sync.RWMutex
 	unlock   func() error
+	// opened is set once pebble.Open has returned.
+	opened atomic.Bool
 }
 
 func (fs *fencedFS) Unwrap() vfs.FS { return fs.FS }
 
+// change parks an Open that it refuses. That would close its file cache under the compaction that has broken the DB, and panic.
 func (fs *fencedFS) change(do func() error) error {
 	fs.changing.RLock()
-	defer fs.changing.RUnlock()
 	if err := fs.db.Err(); err != nil {
+		if fs.changing.RUnlock(); !fs.opened.Load() {
+			fs.db.abandon(err)
+		}
 		return err
 	}
+	defer fs.changing.RUnlock()
 	return do()
 }
 

@@ -2,10 +2,13 @@ package store
 
 import (
 	"errors"
+	"os"
+	"path/filepath"
 	"strings"
 	"sync/atomic"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
@@ -48,4 +51,52 @@ func TestALockedStateIsNotCalledCorrupt(t *testing.T) {
 	require.Error(t, err)
 	require.NotErrorIs(t, err, wal.ErrCorrupt)
 	require.NoError(t, db.Close())
+}
+
+// A start that finds a compaction due may run it beside its own last writes.
+func TestAStartWhoseCompactionMeetsDamageEndsInAnError(t *testing.T) {
+	dir := t.TempDir()
+	db, err := Open(vfs.Default, dir, 1<<20)
+	require.NoError(t, err)
+	for n := range uint64(7) {
+		require.NoError(t, errors.Join(db.SetLogStart(n), db.Sync()))
+	}
+	require.NoError(t, db.Close())
+	tables, err := filepath.Glob(filepath.Join(dir, "*.sst"))
+	require.NoError(t, err)
+	data, err := os.ReadFile(tables[0])
+	require.NoError(t, err)
+	data[4]++
+	require.NoError(t, os.WriteFile(tables[0], data, 0o600))
+
+	var starts atomic.Int64
+	slow := errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if op.Kind == errorfs.OpCreate && strings.HasSuffix(op.Path, ".log") {
+			time.Sleep(time.Duration(starts.Add(1)%50) * 10 * time.Microsecond)
+		}
+		return nil
+	}))
+	for n := range uint64(100) {
+		if db, err = Open(slow, dir, 1<<20); err == nil {
+			_ = errors.Join(db.SetLogStart(n), db.Sync())
+			<-db.Broken()
+			err = db.Close()
+		}
+		require.ErrorContains(t, err, "checksum")
+	}
+}
+
+func TestAnOpenThatTheFenceRefusesNeverReturns(t *testing.T) {
+	db := &DB{broken: make(chan struct{}), released: make(chan struct{})}
+	db.files = &fencedFS{FS: vfs.NewMem(), db: db}
+	db.fail(syscall.EIO)
+	returned := make(chan error, 1)
+	go func() { returned <- db.files.Remove("file") }()
+	<-db.released
+	require.Never(t, func() bool { return len(returned) > 0 }, 100*time.Millisecond, 10*time.Millisecond)
+
+	db = &DB{err: db.err, broken: db.broken}
+	db.files = &fencedFS{db: db}
+	db.files.opened.Store(true)
+	require.ErrorIs(t, db.files.Remove("file"), syscall.EIO)
 }
