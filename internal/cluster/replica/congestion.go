@@ -20,9 +20,23 @@ const crowdedFor = 10 * time.Second
 
 // crowded reports whether the machine is letting a crowd in through a full network. It is then slow through no fault of its
 // own, and to move its leads would only bring another crowd.
-func (h *Host) crowded() bool {
+func (h *Host) crowded() bool { return h.keptOut(crowdedFor) }
+
+func (h *Host) keptOut(within time.Duration) bool {
 	door := h.gossip.door.Load()
-	return door != nil && (*door).KeptOut(crowdedFor)
+	return door != nil && (*door).KeptOut(within)
+}
+
+// queuedFor outlasts the payments that have waited for a crowd.
+const queuedFor = 2 * time.Minute
+
+// excusingCrowds leaves out the round trip of a machine whose own peers have lately filled its network. It is not faulty, and all
+// its peers would only fill the others' networks.
+func (h *Host) excusingCrowds(v balance.Vitals) balance.Vitals {
+	if h.keptOut(queuedFor) {
+		v.RoundTrip = 0
+	}
+	return v
 }
 
 // lossy reports whether lost packets may explain a machine's silence. One that is crowded says that it is loading.
