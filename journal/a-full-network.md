@@ -41,6 +41,39 @@ The last run also showed that the throttle made peers look stranded. They came b
 - **The door** (`peer/throttle.go`) cuts its ceiling on handshakes by 40% each second of loss, to at least 200, and raises it by a fifth each second without. A socket filter answers only the share of SYNs that fits.
 - **Leads** (`core/patience.go`) outlast 7 s of silence on a link that has lost over 2%, and 11 s if nobody else could be elected. Such a link is kept for 10 s, and TCP does not double its wait on it.
 
+## With the cards 85% used
+
+[The scene](scenes/full_cards.py) is the same on cards of 9,176 packets a second, with the peers on two cores. The machines' own traffic and the pings take about 7,800 in service. The runs with that card had their fault 21 s after the set-up, when fewer pings were due yet. Each row is one run, on a busy host.
+
+| Hub | Peers | All were linked after | 80% of the payments for 10 s, by |
+| --- | --- | --- | --- |
+| As above, at 82% | 0.6.0 | About 55 s | 70 s |
+| As above, at 85 to 88%, twice | 0.6.0 | Not by 75 s, and not by 25 s, when that run was ended | Never. One machine was judged slow, and gave away all its leads |
+| A stall after a loss counts as loss | 0.6.0 | About 57 s | Not by 75 s: 328 a second |
+| The same | New | About 55 s | 70 s |
+| And a reading counts three lost packets at most | 0.6.0 | About 45 s | Not by 75 s: 389 a second |
+| The same | New, which back off | About 50 s | 60 s |
+| And admission has [a line](the-cliff.md) | 0.6.0 | About 50 s | Not by 75 s: 325 a second |
+| And [the limit doubles each second once the crowd is in](regaining-room.patch), in three versions | 0.6.0 | 57 s, over 70 s and 58 s | 75 s, never and 80 s. Each then filled the card again |
+
+The fullest machine was the last to know, once more. Its inbound connections stalled, so nothing came that could be counted, and its door stayed open for 6 to 9 s. A link that has lost packets and then stalls now counts as congested, and its two connections are judged apart.
+
+**The door is near its limit with old peers.** A sample of the packets showed that their SYNs take half of the card. A handshake takes about 18 packets, and only 37% reach the caller's leader. A peer of 0.6.0 tries its own machine last, so 50% is the most. To hold such a caller on a link
+at the wrong machine would save about 7 s by reckoning, and was not built. Admitting callers by their address would avoid most redirects, but the lab's peers all have one.
+
+**What is missed is the payments' return.** The limit on payments grows back from its least by a fifth each second. The patch is quicker, but by then most phones have a payment waiting. Their requests and the pings both ways take about half of the card, so the backlog keeps itself up. It is not in the product, because each run relapsed.
+
+In one of those runs the elections under loss had left one machine with 7,800 peers, which its card cannot carry. It was then judged slow, and its peers filled the other two. A round trip is now no symptom for two minutes after a machine has kept callers out. Nothing yet makes a first election wait for a group's home.
+
+With a frozen survivor at 85%, the hub served after 30 s. With no fault and a crowd that had connected together, it served all along. Both runs had the peers of 0.6.0.
+
+## On separate machines
+
+`million-zones.toml` did not collapse, but showed two faults of this design. We had only its logs, so both causes are inferred.
+
+- A dead machine's heirs waited 7 s, since its links had counted as lossy. One lost packet on a busy link makes all that follow it come out of order. A reading now counts three at most, and a loss is forgotten after a second of delivery, unless a crowd is at a door.
+- The ceiling fell to 200 handshakes a second, where we reckon that about 700 are usual. That made a crowd of the usual callers. It now stays above twice the usual pace.
+
 ## Rejected without a run
 
 - **A short accept queue** drops SYNs with no filter. But each free place invites all the SYNs of one round trip, which is 800 at these rates, and their handshakes then half succeed.
@@ -49,9 +82,9 @@ The last run also showed that the throttle made peers look stranded. They came b
 
 ## What it costs, and what is left
 
-- A machine that dies silently while its links lose over 2% is replaced up to 7 s later. One whose process ends is replaced as soon as before.
+- A machine that dies silently within a second of such a loss, or amid a crowd, is replaced up to 7 s later. One whose process ends is replaced as soon as before.
 - On a network that loses over 6% for some other reason, payers ask first, which adds a round trip. A crowd then comes in at 200 a second for each machine, and payments have about a sixth of their usual room meanwhile.
-- With the cards 80% used, the hub no longer collapses, but 17,318 of 18,200 peers were linked 73 s after the fault. The ignored SYNs alone take over half of such a card. That rest is open.
+- With the cards 85% used and peers of 0.6.0, the links are back within a minute in most runs, and the payments are not. That rest is open.
 - A lone hub has no link to judge by, and is unchanged.
 
 Our wrong guess was that keeping SYNs out would be enough. It took four more rules, and each showed only once the one before had worked.

@@ -19,10 +19,11 @@ Each figure is one run. The script looks every 5 s, and wants 10 s of goodput.
 
 The first version also made the alert for a blocked group wait until such a leader had stepped down. `TestAHubWithOneMachineDeadOutlivesRestarts` caught that.
 
-**Still open.** With the cards 80% used, the crowd takes about 75 s to come in. `TestOpenBugACrowdIsInWithinAMinuteThoughItsSYNsTakeMostOfTheNetwork` plays that card on a crude model, in which the crowd never gets in.
-Whether this loop was also the collapse of the three zones has not been checked at full size.
+**Still open.** With the cards 85% used, new peers are served again within 60 to 70 s. Those of 0.6.0 have their links after 45 to 57 s, but make only half of their payments at 75 s. [The design](../a-full-network.md#with-the-cards-85-used) has the runs.
+`TestOpenBugACrowdIsInWithinAMinuteThoughItsSYNsTakeMostOfTheNetwork` plays that card on a crude model, in which the crowd never gets in. At full size on separate machines, the three zones no longer collapse.
 
-**Tests.** `TestALeaderThatNobodyCanReplaceOutlastsItsPartnersStall`, `TestASilenceThatLossMayExplainEndsALeadOnlyLate`, `TestAMachineIsCongestedOnlyIfAllItsLinksLoseMuch`, `TestACrowdGetsInThroughANetworkThatItsCallsWouldKeepFull`,
+**Tests.** `TestAStallIsCongestionOnlyAfterALoss`, `TestABurstThatABusyLinkRepairsIsNoLoss`, `TestALossThatHasHealedExplainsASilenceOnlyInACrowd`, `TestTheUsualCallersOfALargeHubAreNotKeptOutOfAFullNetwork`, `TestAMachineIsNotSlowForTheQueueThatACrowdHasLeft`,
+`TestALeaderThatNobodyCanReplaceOutlastsItsPartnersStall`, `TestASilenceThatLossMayExplainEndsALeadOnlyLate`, `TestAMachineIsCongestedOnlyIfAllItsLinksLoseMuch`, `TestACrowdGetsInThroughANetworkThatItsCallsWouldKeepFull`,
 `TestAFullNetworkHasTheDoorIgnoreACrowdAndThenOpenAgain`, `TestPaymentsGiveWayToACrowdThatAFullNetworkKeepsOut` and `TestNobodyIsTakenForStrandedWhileTheNetworkIsFull`.
 
 **Cost.** Two system calls for each link between machines, ten times a second. A silent death amid loss is noticed 7 s later, and a leader with no majority and no possible successor holds calls for 11 s where it refused them after 1.
