@@ -95,8 +95,7 @@ func TestAnOpenThatTheFenceRefusesNeverReturns(t *testing.T) {
 	<-db.released
 	require.Never(t, func() bool { return len(returned) > 0 }, 100*time.Millisecond, 10*time.Millisecond)
 
-	db = &DB{err: db.err, broken: db.broken}
-	db.files = &fencedFS{db: db}
-	db.files.opened.Store(true)
-	require.ErrorIs(t, db.files.Remove("file"), syscall.EIO)
+	opened := &fencedFS{db: db}
+	opened.opened.Store(true)
+	require.ErrorIs(t, opened.Remove("file"), syscall.EIO)
 }
