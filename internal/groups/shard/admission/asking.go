@@ -20,8 +20,10 @@ const (
 	calmTime   = time.Second
 	// Those that were refused then come back within returnTime, and are no surge.
 	returnTime = 2 * time.Second
+	// A surge that has brought floodExcess is a flood. Early retries would then take the time that payments need.
+	floodExcess = 700 * time.Millisecond
 	// In a storm of reconnections a machine carries little, and soon afterwards it has room for all. So payers are then sent away for
-	// stormRetry at most. It counts as one if the machine carries under half of what it has lately, or needed a limit
+	// stormRetry at most. It counts as one if there is no flood, and the machine carries under half of what it has lately, or needed a limit
 	// as soon as it started, for up to longestStorm.
 	stormRetry, longestStorm = 3 * time.Second, 30 * time.Second
 )
@@ -29,8 +31,10 @@ const (
 // asking says whether payers are told to ask, which they are only while there is a limit.
 type asking struct {
 	on bool
-	// age is the time since they were told, and deep how long the overload has lasted, with each second counted by its excess.
-	age, deep time.Duration
+	// age is the time since they were told, and long how much of it had a long backlog.
+	age, long time.Duration
+	// excess is the work that new payments have brought beyond surgeExcess, on a machine that knows what it can carry.
+	excess time.Duration
 	// calm is for how long a line would have done. While nobody asks, surge is for how long one has not.
 	calm, surge time.Duration
 	// storm says that other work is the likely cause.
@@ -67,27 +71,31 @@ func (l *limiter) reviewAsking(length time.Duration) {
 		return
 	}
 	a.age += length
-	a.deep += time.Duration(max(l.quickDemand/most-surgeExcess, 0) * float64(length))
+	if !l.cold || l.worked >= longestStorm {
+		a.excess += time.Duration(max(l.quickDemand/most-surgeExcess, 0) * float64(length))
+	}
 	switch {
 	case p.retryAfter > holdOffFrom || max(line, p.backlog) > longestLine/2: // Payers that hold off hide the demand.
-		a.deep, a.calm = a.deep+length, 0
+		a.long, a.calm = a.long+length, 0
 	case l.quickDemand > calmExcess*l.window.committed:
 		a.calm = max(a.calm-length, 0)
 	default:
 		a.calm += length
 	}
-	if a.storm = l.cold && l.worked < longestStorm || l.window.throughput < most/2; a.storm {
-		a.deep = min(a.deep, stormRetry)
-	}
+	a.storm = a.excess < floodExcess && (l.cold && l.worked < longestStorm || l.window.throughput < most/2)
 	l.setAsking(l.active && a.calm < calmTime)
 }
 
-// longestRetry sends no payer away for longer than the overload has lasted. It may end as soon.
+// longestRetry sends no payer away for longer than the backlog has lasted, since it may end as soon. A flood's will not.
 func (l *limiter) longestRetry() time.Duration {
-	if l.fixed {
+	switch a := l.asking; {
+	case l.fixed || a.excess >= floodExcess:
 		return LongestRetry
+	case a.storm:
+		return min(max(a.long, holdOffFrom), stormRetry)
+	default:
+		return max(a.long, holdOffFrom)
 	}
-	return max(l.asking.deep, holdOffFrom)
 }
 
 // patience is for an HTLC that joins the line now. If its payer was not told to ask, it must outlast the longest line.

@@ -66,3 +66,10 @@ func TestAWaitWithoutPaymentsIsNoReasonToMoveAShard(t *testing.T) {
 		assert.Zero(t, c.Wait(now.Add(time.Minute)), "it leads nothing any more")
 	}
 }
+
+func TestAFloodIsNotTakenForAStormWhenTheThroughputFalls(t *testing.T) {
+	s := longSurge(0, 8)
+	s.length, s.speed = 30*second, between(1, 0.3, 14*second, time.Hour)
+	m := s.run()
+	assert.Less(t, total(m.asked[20:30]), 3*10*modelCapacity)
+}
