@@ -26,7 +26,7 @@ Tests: `TestASuccessorOverwritesNothingThatWasConfirmedAfterARollback`, which fa
 
 ## rollback-1: the old phone goes on
 
-The vault was the only record of the new claim, so the old phone finds its own head and goes on. Its commitments wait for the hub, but a withdrawal has no such witness. `TestOpenBugAReplacedDeviceActsAfterARollback`.
+The vault was the only record of the new claim, so the old phone finds its own head and goes on. Its commitments wait for the hub, but a withdrawal has no such witness, and is [given up](#the-withdrawal-that-was-waiting).
 
 **The forfeiture had a mirror image here.** The new phone's close is acknowledged, unseen, and lost with the rollback, and the old phone revokes that commitment. No entry can tell the old phone.
 
@@ -95,12 +95,23 @@ So a head now says when a copy is the only reason, and that stops no channel. Po
 
 **What remains.** A snapshot of a whole disk has the original's imprint (`TestOpenBugASnapshotRevokesACloseThatARollbackHasLost`). And a rollback to the copy's very head shows nothing if it is not declared, or only as an embedded vault's move.
 
-## The withdrawal that was waiting is still sent
+## The withdrawal that was waiting
 
-The lead was to hold the wallet's unacknowledged broadcasts until the hub's backup names no branch. **That was not built.** Holding is easy, but nothing sound ends the hold if there is a branch:
+A phone stored a withdrawal, and was lost before its vault had that. Its user restored it, and withdrew again. After the rollback the old phone ran, and sent the first one too. [The script](scripts/rollback-1.py) shows the old phone send it on the real programs.
+
+**Fix** (`shipping/withhold.go`). When a phone finds that its vault has lost entries, its wallet gives up each withdrawal that the vault never had and that has waited for 5 s, or since an earlier run. That is stored before the vault is written to, since the write ends the only sign.
+The key then answers `outcome_unknown`, which is true whatever another device has done. The coins are free again.
+
+The lead was to hold such a broadcast until the hub's backup names no branch. That needs a hub, and a way to end the hold:
 
 | Then | Why not |
 | --- | --- |
 | Keep it | Its coins, with their change, are locked for good, and no call cancels a withdrawal |
-| Forget it, and call it rejected | The disk stores an acknowledgement up to 100 ms after the broadcast that it releases, and the successor may have sent it too. So it can still be mined |
-| Spend its coins back to the wallet | This is sound, since the chain then decides. It needs the shard to tell the wallet of the branch, a stored hold, and a replacement that the wallet cannot build today. It is the fix left to try |
+| Forget it, and call it rejected | The disk stores an acknowledgement up to 100 ms after the broadcast that it releases, so it can still be mined |
+| Spend its coins back to the wallet | If it has left after all, that could replace a payment which its caller was told of |
+
+**Tests.** `TestAReplacedDeviceSendsNoWithdrawalThatWasWaiting`, `TestAWithdrawalThatFindsARollbackAtOnceIsSent` and `TestAWithheldWithdrawalIsUnknownAndFreesItsCoins`.
+
+**Cost.** A wallet's only phone also gives up a withdrawal that waited through its vault's restore.
+
+**What remains.** A rollback that is not declared, and goes back exactly to the old phone's head, shows nothing. The old phone's other waiting effects still leave, such as the funding of its own channel (`TestOpenBugAReplacedDeviceActsAfterARollback`).

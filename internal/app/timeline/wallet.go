@@ -41,6 +41,9 @@ func (m *matcher) nameWithdrawals() {
 		if w.Lost {
 			e.Status, e.Reason = Failed, "another transaction has spent its coins"
 		}
+		if w.Withheld && tx == nil {
+			e.Status, e.Reason, e.Change = Unknown, op.ErrWithheld.Message, 0
+		}
 		m.add(e)
 	}
 }

@@ -47,6 +47,8 @@ const (
 	FormerVaults Feature = 10
 	// EnrolmentChecksum gives the file with a wallet's claim a checksum.
 	EnrolmentChecksum Feature = 10
+	// WithheldWithdrawals is op.Withdrawal.Withheld.
+	WithheldWithdrawals Feature = 10
 )
 
 // The tower.

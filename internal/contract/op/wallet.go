@@ -147,10 +147,16 @@ type Withdrawal struct {
 	Answer Withdrawn `cbor:"3,keyasint"`
 	// Lost says that the transaction can never be mined.
 	Lost bool `cbor:"4,keyasint,omitzero"`
+	// Withheld says that the wallet has given it up while it waited for the vault. It may have left, or another device's may have.
+	Withheld bool `cbor:"32,keyasint,omitzero"`
 	// The rows of format 8 have neither of these.
 	Created     time.Time `cbor:"30,keyasint,omitzero"`
 	Description string    `cbor:"31,keyasint,omitzero"`
 }
+
+// ErrWithheld answers the key of a Withdrawal that is Withheld.
+var ErrWithheld = Errorf(OutcomeUnknown, "the vault lost entries while this withdrawal waited for it, so another device may have had the wallet and made it; "+
+	"this one does not send it. Look at the wallet's history before you withdraw under a new key")
 
 // Deposit is the event that a coin on an address from NewAddress has three confirmations.
 type Deposit struct {

@@ -7,6 +7,7 @@ import (
 	"math"
 	"slices"
 
+	"harborlane.example/spliced/internal/contract/group"
 	"harborlane.example/spliced/internal/keeper/vault"
 	"harborlane.example/spliced/internal/money/recovery"
 )
@@ -123,6 +124,7 @@ func (s *Shipper) judge(answer *vault.Head) (*head, error) {
 			return nil, errForgetful
 		}
 		s.doubt()
+		s.doubtWallet(h)
 		// The claim cannot tell the hub of a copy's original, which may have closed unseen.
 		lost := found == ancestor || !answer.Moved
 		s.news.Copied = s.news.Copied || lost && h.Claim == claim.ID && h.Lineage.Imprint != s.cfg.Imprint
@@ -143,7 +145,7 @@ func (s *Shipper) judge(answer *vault.Head) (*head, error) {
 // doubt has the shard withhold the commitments that the vault has not acknowledged, and ask its peers anew. It repeats those that they confirm.
 func (s *Shipper) doubt() {
 	g := s.gates[shard]
-	s.news.Forgetful, s.news.Acknowledged = true, g.journal.acknowledgedBroadcasts()
+	s.news.Forgetful, s.news.Acknowledged = true, g.journal.broadcasts(0, g.journal.acked.Seq)
 	g.held = slices.DeleteFunc(g.held, func(e effect) bool { return e.txid != nil && e.seq > g.journal.acked.Seq })
 	g.dropLinks()
 }
@@ -161,7 +163,10 @@ func (s *Shipper) News() recovery.VaultNews {
 }
 
 // storingDoubt forbids a write, which would clear the vault's only sign of its loss.
-func (s *Shipper) storingDoubt() bool { return s.news.Forgetful || s.gates[shard].storing > 0 }
+func (s *Shipper) storingDoubt() bool {
+	control := s.gates[group.Control]
+	return s.news.Forgetful || s.gates[shard].storing > 0 || control.waitingAfter != nil || control.storing > 0
+}
 
 func (s *Shipper) compare(positions [groups]position) relation {
 	worst := ours

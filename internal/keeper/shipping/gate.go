@@ -18,6 +18,7 @@ type gate struct {
 	shipper *Shipper
 	app     group.App
 	door
+	withholding
 
 	// What the running Step has done.
 	writes         *store.Draft
@@ -105,7 +106,8 @@ func (g *gate) begin(events []any) (admitted []any, wake time.Time) {
 	if g.Self() == shard {
 		s.receive(g.Now())
 	}
-	return g.admit(events)
+	admitted, wake = g.admit(events)
+	return g.askWallet(admitted), wake
 }
 
 func (g *gate) finish() (call *flight, wake time.Time) {
@@ -118,6 +120,7 @@ func (g *gate) finish() (call *flight, wake time.Time) {
 	}
 	recorded := g.record()
 	g.hold()
+	g.dropWithheld()
 	if s.state == Superseded {
 		g.endCalls()
 	}

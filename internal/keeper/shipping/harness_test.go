@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/btcsuite/btcd/chainhash/v2"
 	"github.com/stretchr/testify/require"
 
 	"harborlane.example/spliced/internal/bolt/keys"
@@ -43,6 +44,9 @@ func (s script) Step(events []any) (never time.Time) {
 		switch e := event.(type) {
 		case func(group.Env):
 			e(s.env)
+		case *recovery.Unacknowledged:
+			e.Withheld = e.Waiting
+			s.device.withheld = append(s.device.withheld, e.Waiting...)
 		case *group.Call:
 			switch keyed, ok := e.Request.(*op.Keyed); {
 			case ok && reflect.DeepEqual(keyed.Request, &op.Pay{Key: underWay}):
@@ -113,6 +117,8 @@ type device struct {
 	groups [groups]*grouptest.Group
 	calls  []pendingCall
 	heard  []recovery.VaultNews
+	// withheld has every transaction that the wallet has been asked about.
+	withheld []chainhash.Hash
 	// handle, if set, is shown each request that is not refused.
 	handle func(group.Env, any)
 	// leaves and imprint are for its Config.

@@ -141,10 +141,10 @@ func (j *journal) firstBroadcast(txid []byte) uint64 {
 	return j.last.Seq
 }
 
-// acknowledgedBroadcasts lists the transactions whose first broadcast the vault has acknowledged.
-func (j *journal) acknowledgedBroadcasts() (txids []chainhash.Hash) {
+// broadcasts lists the transactions whose first broadcast rests on a record from one number to another.
+func (j *journal) broadcasts(from, through uint64) (txids []chainhash.Hash) {
 	j.store.Scan([]byte(keyspace.VaultBroadcasts), nil, func(key, value []byte) bool {
-		if seq, _ := binary.Uvarint(value); seq <= j.acked.Seq {
+		if seq, _ := binary.Uvarint(value); from <= seq && seq <= through {
 			txids = append(txids, chainhash.Hash(key[len(keyspace.VaultBroadcasts):]))
 		}
 		return true

@@ -3,6 +3,7 @@ package shipping
 import (
 	"testing"
 
+	"github.com/btcsuite/btcd/chainhash/v2"
 	"github.com/btcsuite/btcd/wire/v2"
 	"github.com/stretchr/testify/require"
 
@@ -154,4 +155,53 @@ func TestOnlyACopyThatTheVaultHasNotHeardFromIsToldOfItsOriginal(t *testing.T) {
 	d.imprint++
 	require.True(t, rollBack())
 	require.False(t, rollBack())
+}
+
+// withdraw has the control group broadcast a transaction. The result says whether that has left.
+func (d *device) withdraw(lockTime uint32) (left *bool) {
+	left = new(bool)
+	d.groups[group.Control].Submit(func(env group.Env) {
+		env.Put([]byte("withdrawal"), []byte{byte(lockTime)})
+		env.Emit(&wire.MsgTx{LockTime: lockTime}, func() { *left = true })
+	})
+	d.Run()
+	return left
+}
+
+func TestAReplacedDeviceSendsNoWithdrawalThatWasWaiting(t *testing.T) {
+	for _, restarts := range []bool{false, true} {
+		b := newBench(t, 1)
+		old := b.enrolled()
+		acknowledged := old.withdraw(1)
+		old.rest()
+		before := b.vault.Backup()
+		waiting := old.withdraw(2)
+		old.calls = nil
+		b.Advance(Patience)
+		next, _ := b.restore()
+		next.rest()
+		b.vault.Restore(before, true)
+		if old.calls = nil; restarts {
+			old.restart()
+		}
+		old.rest()
+		old.rest()
+		require.Equal(t, Attached, old.now().State)
+		require.True(t, *acknowledged)
+		require.False(t, *waiting)
+		require.Equal(t, []chainhash.Hash{(&wire.MsgTx{LockTime: 2}).TxHash()}, old.withheld)
+	}
+}
+
+func TestAWithdrawalThatFindsARollbackAtOnceIsSent(t *testing.T) {
+	b := newBench(t, 1)
+	d := b.enrolled()
+	before := b.vault.Backup()
+	d.emit(nil)
+	d.rest()
+	b.vault.Restore(before, true)
+	left := d.withdraw(1)
+	d.rest()
+	require.True(t, d.now().Refilled && *left)
+	require.Empty(t, d.withheld)
 }

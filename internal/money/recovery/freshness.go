@@ -65,3 +65,10 @@ type VaultNews struct {
 	// Acknowledged does too. It has the commitments whose broadcast the vault had acknowledged before its loss.
 	Acknowledged []chainhash.Hash
 }
+
+// Unacknowledged is the event that tells a phone's wallet of a vault that has lost entries. Another device may have
+// had the wallet meanwhile, and have been asked again for what was waiting here.
+type Unacknowledged struct {
+	// Waiting has the transactions that have long waited for the vault. The wallet puts in Withheld those that must not leave.
+	Waiting, Withheld []chainhash.Hash
+}

@@ -5,6 +5,7 @@ import (
 
 	"harborlane.example/spliced/internal/contract/group"
 	"harborlane.example/spliced/internal/contract/op"
+	"harborlane.example/spliced/internal/money/recovery"
 )
 
 // maxBumpCalls bounds the calls that wait for one transaction. Most of them have been given up.
@@ -40,6 +41,8 @@ func (w *Wallet) Hear(event any) {
 		w.giveUp(e)
 	case *fundingSought:
 		w.abandon(e)
+	case *recovery.Unacknowledged:
+		w.withhold(e)
 	case *spendsSeen:
 		w.adopt(e)
 	}

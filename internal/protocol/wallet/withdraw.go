@@ -9,11 +9,13 @@ import (
 	"github.com/btcsuite/btcd/wire/v2"
 
 	"harborlane.example/spliced/internal/base/codec"
+	"harborlane.example/spliced/internal/base/format"
 	"harborlane.example/spliced/internal/base/ln"
 	"harborlane.example/spliced/internal/bolt/bolt3"
 	"harborlane.example/spliced/internal/contract/keyspace"
 	"harborlane.example/spliced/internal/contract/op"
 	"harborlane.example/spliced/internal/groupkit/feed"
+	"harborlane.example/spliced/internal/money/recovery"
 )
 
 const (
@@ -38,6 +40,9 @@ func (w *Wallet) withdraw(r *op.Withdraw) (*op.Withdrawn, *op.Error) {
 		earlier := codec.Stored[op.Withdrawal](data)
 		if earlier.Amount != r.Amount || !bytes.Equal(earlier.Script, r.Script) {
 			return nil, &op.Error{Code: op.Conflict, Field: "idempotency_key", Message: "was used for another withdrawal"}
+		}
+		if earlier.Withheld {
+			return nil, op.ErrWithheld
 		}
 		if earlier.Lost && earlier.Amount == 0 && w.History.Rollbacks > 0 { // A bump of one of everything replaces it.
 			return nil, op.Errorf(op.OutcomeUnknown, "another transaction has spent the coins of the withdrawal %v, and may be its bump from after the backup", earlier.Answer.TxID)
@@ -176,9 +181,33 @@ func (w *Wallet) answerWith(p *published) {
 	})
 }
 
-// lose has the key say so, unless it has been carried out in another form.
+// lose has the key say so, unless it has been carried out in another form, or withheld.
 func (w *Wallet) lose(p *published) {
-	w.amend(p, func(record *op.Withdrawal) { record.Lost = record.Lost || record.Answer.TxID == p.id })
+	w.amend(p, func(record *op.Withdrawal) {
+		record.Lost = record.Lost || record.Answer.TxID == p.id && !record.Withheld
+	})
+}
+
+// withhold gives up the waiting withdrawals of which the vault has no form. Their coins are not spent back, since that could
+// replace one that has left after all.
+func (w *Wallet) withhold(e *recovery.Unacknowledged) {
+	for _, id := range e.Waiting {
+		p := w.find(id)
+		if p == nil || p.Own == nil || p.Own.Key == "" || !p.unmined() || !format.Has(format.WithheldWithdrawals) {
+			continue
+		}
+		acknowledged := func(form *published) bool {
+			return form.Own != nil && form.Own.Key == p.Own.Key && !slices.Contains(e.Waiting, form.id)
+		}
+		if !slices.ContainsFunc(w.published, acknowledged) {
+			w.amend(p, func(record *op.Withdrawal) { record.Withheld = true })
+			e.Withheld = append(e.Withheld, id)
+		}
+	}
+	for _, id := range e.Withheld {
+		w.Log.Warn("a withdrawal was waiting for a vault that has lost entries, and is not sent", "txid", id)
+		w.Forget(id)
+	}
 }
 
 func (w *Wallet) amend(p *published, change func(*op.Withdrawal)) {

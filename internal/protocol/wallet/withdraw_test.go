@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/btcsuite/btcd/chainhash/v2"
 	"github.com/btcsuite/btcd/wire/v2"
 	"github.com/stretchr/testify/require"
 
@@ -14,7 +15,9 @@ import (
 	"harborlane.example/spliced/internal/chain"
 	"harborlane.example/spliced/internal/chain/chaintest"
 	"harborlane.example/spliced/internal/contract/group"
+	"harborlane.example/spliced/internal/contract/keyspace"
 	"harborlane.example/spliced/internal/contract/op"
+	"harborlane.example/spliced/internal/money/recovery"
 )
 
 func (r *rig) refusal(key string, amount ln.Sat) op.Code {
@@ -176,4 +179,24 @@ func TestAnAdmittedSpliceKeepsItsMoneyUntilItsEarmarkComes(t *testing.T) {
 	wait(op.PromiseFor + time.Second)
 	r.do(func() { r.w.Lapsed("a", asked[1]) })
 	r.withdraw("k", 900_000, 0)
+}
+
+func TestAWithheldWithdrawalIsUnknownAndFreesItsCoins(t *testing.T) {
+	r := funded(t, 100_000)
+	coin, request := r.view().Coins[0].OutPoint, &op.Withdraw{Key: "k", Script: chaintest.Anyone, Amount: 50_000}
+	r.chain.Hold(coin)
+	made := r.group.Ask(request).(*op.Withdrawn)
+	asked := &recovery.Unacknowledged{Waiting: []chainhash.Hash{{1}, made.TxID}}
+	r.group.Submit(asked)
+	r.world.Run()
+	require.Equal(t, []chainhash.Hash{made.TxID}, asked.Withheld)
+	r.group.Crash()
+	require.Empty(t, r.group.Keys(keyspace.PublishedTxs))
+	r.shows(100_000, 0, 0)
+	require.Equal(t, op.ErrWithheld, r.group.Ask(request))
+
+	r.chain.Release(coin) // It had left after all.
+	r.mine(chain.FinalDepth)
+	r.shows(50_000-made.Fee, 0, 0)
+	require.Equal(t, op.ErrWithheld, r.group.Ask(request))
 }
