@@ -11,9 +11,11 @@
 
 **Cost.** An unpaid note goes twice on each connection. A dishonest phone that holds its note back until the payer is refunded still costs the hub that payment, as an absent payee does (leads-7).
 
-**Still open.** That payment is in the export as the push of an opening, and has no `loss` row (`TestOpenBugANoteThatComesAfterTheRefundIsPaidWithNoLossRow`). No fix was built.
-The hub keeps no record of the HTLCs that it has refunded, and a refund is no loss if the lost state had settled that HTLC or a retry, which only the payer's shard learns, at its close.
-A row for every note whose payer is never found would be wrong in the commonest case, where the lost state collected and nothing is left to find.
+**Its row.** That payment was in the export only as the push of an opening. A row for every note whose payer is never found would be wrong in the commonest case, where the lost state collected and nothing is left to find.
+
+So a hub that sells now keeps, for each payee, the last 32 forwards that it has failed because a restart had interrupted them (`shard/latenotes.go`). When a note's debt has such a hash, the payer's shard is asked.
+It books an `arrival` and a `loss` if both ends have signed that HTLC out of a channel that is not stale, since no lost state can then have collected it there. That costs one row's write for each such forward, and needs format 10.
+There is still no row if the payer has yet to sign for its refund, or its channel has ended. `TestANoteThatComesAfterTheRefundIsBookedAsALoss` was the expected failure, and `TestALateNoteIsNoLossIfTheLostStateHadCollected` guards the other side.
 
 ## joiner-2: a note for an archived channel
 

@@ -65,6 +65,8 @@ const (
 	RefutedFundings Feature = 10
 	// DebtNotesByFunding keeps a note for each funding that a channel could close on, and lets one decide a push that a restore has left unknown.
 	DebtNotesByFunding Feature = 10
+	// LatePushes stores the forwards that a restart has had refused, and has the letter that books one as a loss.
+	LatePushes Feature = 10
 	// DistrustedInvoices stores that an unpaid invoice's preimage is out, and that its cancel has been refused.
 	DistrustedInvoices Feature = 10
 )

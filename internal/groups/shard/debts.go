@@ -17,6 +17,7 @@ import (
 	"harborlane.example/spliced/internal/protocol/channel"
 	"harborlane.example/spliced/internal/protocol/channel/events"
 	"harborlane.example/spliced/internal/protocol/channel/splicing"
+	"harborlane.example/spliced/internal/protocol/htlcswitch"
 	"harborlane.example/spliced/internal/protocol/letters"
 )
 
@@ -24,6 +25,7 @@ import (
 // forward that we collected from its payer and that our timeout then took back, or a push that no splice has delivered.
 type repayments struct {
 	*host
+	htlcSwitch *htlcswitch.Switch
 	// debts are looked at in every Step, and repayAt asks for one.
 	debts   []*debt
 	repayAt time.Time
@@ -113,6 +115,9 @@ func (s *repayments) enterPush(peer ln.NodeID, alias ln.ShortID, push *events.Un
 	d := s.paymentDebt(peer, push.Hash, push.Amount.Msat(), push.ForgottenSince)
 	d.Restored = restored
 	s.enter(d)
+	if push.ForgottenSince != 0 {
+		s.bookIfRefunded(peer, push)
+	}
 	if decided := splicing.DecidePush(s.env, alias, push); decided != nil {
 		s.report(decided)
 	}

@@ -65,8 +65,16 @@ func (s *shard) ended(e *entry, origin []byte, hash ln.Hash, paid ln.Msat, o htl
 	}
 	elsewhere := func(other *entry) bool { return other != e && channel.MayHavePaid(other.Channel, origin) }
 	if o.Preimage != nil || !htlc.IsForward(origin) || !slices.ContainsFunc(e.remote.channels, elsewhere) {
-		s.htlcSwitch.Resolved(&htlc.Outgoing{Origin: origin, Hash: hash, Channel: e.Alias, Amount: paid}, o)
+		s.resolved(&htlc.Outgoing{Origin: origin, Hash: hash, Channel: e.Alias, Amount: paid}, o)
 	}
+}
+
+// resolved gives the switch the outcome of an offer that may have been in doubt.
+func (s *shard) resolved(offer *htlc.Outgoing, o htlc.Outcome) {
+	if o.Local == channels.ErrInterrupted {
+		s.repayments.noteInterrupted(offer)
+	}
+	s.htlcSwitch.Resolved(offer, o)
 }
 
 // dismissCopies keeps the peer's other channels from booking a doubted offer that one of them has settled.

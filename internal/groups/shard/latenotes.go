@@ -1,24 +1,32 @@
 package shard
 
 import (
+	"cmp"
 	"slices"
 
 	"harborlane.example/spliced/internal/base/codec"
+	"harborlane.example/spliced/internal/base/format"
 	"harborlane.example/spliced/internal/base/ln"
 	"harborlane.example/spliced/internal/bolt/lnwire"
+	"harborlane.example/spliced/internal/contract/htlc"
 	"harborlane.example/spliced/internal/contract/keyspace"
 	"harborlane.example/spliced/internal/protocol/channel"
+	"harborlane.example/spliced/internal/protocol/channel/events"
 	"harborlane.example/spliced/internal/protocol/channel/splicing"
+	"harborlane.example/spliced/internal/protocol/recovery/losthtlcs"
+	"harborlane.example/spliced/internal/protocol/switchkit"
 )
 
 // A phone may show its debt note long after a restored hub has archived the note's channel.
 // So a hub keeps enough of each closed channel to check a note.
 
-// maxArchivedPushes bounds the channels in one peer's row. The oldest go first, and those that closed stale go last.
+// maxArchivedPushes bounds each list in one peer's row. The oldest go first, and the channels that closed stale go last.
 const maxArchivedPushes = 32
 
 type archivedPushes struct {
 	Channels []*splicing.PushArchive `cbor:"1,keyasint"`
+	// Refused has the newest forwards to the peer that were failed because a restart had interrupted them. They have no Amount.
+	Refused []*losthtlcs.LatePush `cbor:"2,keyasint,omitempty"`
 }
 
 func init() { keyspace.Declare(keyspace.ArchivedPushes, new(archivedPushes)) }
@@ -60,4 +68,33 @@ func (s *repayments) takeLateNote(peer ln.NodeID, hash ln.Hash, n *lnwire.DebtNo
 		}
 	}
 	return false
+}
+
+// noteInterrupted takes a forward that is failed although a lost state may have owed it as a push. A dishonest payee shows its note only afterwards.
+func (s *repayments) noteInterrupted(o *htlc.Outgoing) {
+	if s.Sell == nil || !htlc.IsPlainForward(o.Origin) || !format.Has(format.LatePushes) {
+		return
+	}
+	if peer := cmp.Or(o.Peer, s.payeeOf(o.Channel)); peer != (ln.NodeID{}) && s.owns(peer) {
+		key, row := s.archivedPushesOf(peer)
+		row.Refused = append(row.Refused[max(0, len(row.Refused)+1-maxArchivedPushes):], &losthtlcs.LatePush{HTLC: switchkit.ReadForward(o.Origin).HTLC, Hash: o.Hash})
+		s.env.Put(key, codec.Marshal(row))
+	}
+}
+
+// bookIfRefunded takes the debt of a note, and has it booked as a loss once if its payer has been refunded.
+func (s *repayments) bookIfRefunded(peer ln.NodeID, push *events.Unpushed) {
+	key, row := s.archivedPushesOf(peer)
+	if i := slices.IndexFunc(row.Refused, func(l *losthtlcs.LatePush) bool { return l.Hash == push.Hash }); i >= 0 {
+		late := row.Refused[i]
+		row.Refused, late.Amount = slices.Delete(row.Refused, i, i+1), push.Amount.Msat()
+		s.env.Put(key, codec.Marshal(row))
+		s.htlcSwitch.Recovery.PayLate(late)
+	}
+}
+
+// Removed implements htlcswitch.Channels.
+func (l *links) Removed(alias ln.ShortID, id uint64) bool {
+	e := l.table.Get(alias)
+	return e != nil && channel.HasRemoved(e.Channel, id)
 }

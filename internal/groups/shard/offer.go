@@ -67,6 +67,7 @@ func (l *links) AddHTLC(o htlc.Outgoing) (refusal *op.Error) {
 		if slices.ContainsFunc(choices, func(e *entry) bool { return carries(e, o) }) || (*shard)(l).doubt(choices, o) {
 			return nil
 		}
+		l.repayments.noteInterrupted(&o)
 		return channels.ErrInterrupted
 	}
 	choices = usable(choices, &o)

@@ -13,7 +13,7 @@ import (
 
 func (s *shard) newRecovery() *channels.Service {
 	return channels.New(channels.Host{
-		Shard: (*recoveryShard)(&s.host), Env: s.env, Shared: &s.shared, Gate: &s.trust, Blocks: s.blocks, Box: s.box, Slots: s.slots, Switch: s.htlcSwitch,
+		Shard: (*recoveryShard)(&s.host), Env: s.env, Shared: &s.shared, Gate: &s.trust, Blocks: s.blocks, Box: s.box, Slots: s.slots, Switch: s.htlcSwitch, Resolved: s.resolved,
 		Ring: s.Ring, Chain: s.Chain, Log: s.Log, Disk: s.Disk, Named: s.Named, Vault: s.Vault, Descent: s.Descent, Birth: s.Birth,
 		Coordinator: s.Coordinator, Sells: s.Sell != nil, KeysByPeer: s.KeysByPeer, MayBeCopy: s.MayBeCopy,
 	})

@@ -67,7 +67,7 @@ func (s *shard) makeServices() {
 		evictor:    evictor{host: h},
 		repricer:   repricer{host: h},
 		treasurer:  treasurer{host: h},
-		repayments: repayments{host: h},
+		repayments: repayments{host: h, htlcSwitch: s.htlcSwitch},
 		shortfalls: newShortfalls(h),
 		recovery:   recovery,
 		loadMeter:  loadMeter{host: h},

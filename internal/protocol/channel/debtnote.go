@@ -1,10 +1,14 @@
 package channel
 
 import (
+	"slices"
+
 	"github.com/btcsuite/btcd/chainhash/v2"
 
 	"harborlane.example/spliced/internal/base/ln"
 	"harborlane.example/spliced/internal/bolt/lnwire"
+	"harborlane.example/spliced/internal/money/recovery"
+	"harborlane.example/spliced/internal/protocol/channel/commitments"
 	"harborlane.example/spliced/internal/protocol/channel/splicing"
 )
 
@@ -34,4 +38,10 @@ func TakeDebtNote(c *Channel, conn *Conn, hash ln.Hash, n *lnwire.DebtNote) {
 		c.fail("the peer has shown a debt that our state lacks")
 		c.greeting.conn = conn
 	}
+}
+
+// HasRemoved reports whether an incoming HTLC has left a channel that no lost state has moved on.
+func HasRemoved(c *Channel, id uint64) bool {
+	present := slices.ContainsFunc(c.commits.HTLCs(), func(h *commitments.HTLC) bool { return h.Incoming && h.ID == id })
+	return !present && !Unseen(c, id) && c.Guard.Freshness() != recovery.Stale
 }

@@ -230,7 +230,7 @@ func (s *DoubtedParts) endDoubtedParts(failure func(*htlc.Outgoing) *htlc.Outcom
 			s.Drop(p)
 			// The last word is left to any known channel that may have carried it.
 			if !p.Repeated || len(s.holders(&p.Offer)) == 0 {
-				s.Switch.Resolved(&p.Offer, *o)
+				s.Resolved(&p.Offer, *o)
 			}
 		}
 	}

@@ -9,6 +9,7 @@ import (
 	"harborlane.example/spliced/internal/bolt/keys"
 	"harborlane.example/spliced/internal/chain"
 	"harborlane.example/spliced/internal/contract/group"
+	"harborlane.example/spliced/internal/contract/htlc"
 	"harborlane.example/spliced/internal/contract/slot"
 	"harborlane.example/spliced/internal/groupkit/blockcursor"
 	"harborlane.example/spliced/internal/groupkit/halt"
@@ -30,6 +31,8 @@ type Host struct {
 	Box    *mail.Box
 	Slots  *slot.Directory
 	Switch *htlcswitch.Switch
+	// Resolved ends a doubted offer.
+	Resolved func(*htlc.Outgoing, htlc.Outcome)
 
 	Ring  *keys.Ring
 	Chain chain.Source

@@ -84,6 +84,8 @@ func (rec *Recovery) Receive(letter Letter) {
 		rec.keepTimeout(l)
 	case *collection:
 		rec.keepCollection(l)
+	case *LatePush:
+		rec.bookLatePush(l)
 	case *lostPayer:
 		rec.matchLostPayer(l)
 	}

@@ -35,6 +35,8 @@ type Channels interface {
 	Unanswered(channel ln.ShortID, id uint64) (htlc.Incoming, bool)
 	// Unseen reports whether a channel has yet to lock in an incoming HTLC.
 	Unseen(channel ln.ShortID, id uint64) bool
+	// Removed reports whether both ends of a channel have signed an incoming HTLC out of it.
+	Removed(channel ln.ShortID, id uint64) bool
 	// Unknown reports whether an alias of this shard names no channel, open or closed.
 	Unknown(channel ln.ShortID) bool
 	// CarriesPartOf reports whether an offer of a payment's has yet to end here, made or not.
