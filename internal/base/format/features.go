@@ -89,6 +89,10 @@ const (
 	BoundedStrays Feature = 10
 	// NamedCloseFees is the class risk.NamedFees, with its letters and its two rows.
 	NamedCloseFees Feature = 10
+	// TimeoutParts is wallet.Need.Part.
+	TimeoutParts Feature = 10
+	// EmptyWallets is letters.ReserveCoins.Empty.
+	EmptyWallets Feature = 10
 	// LastingAbsences stores since when the wallet's look-ups have lacked an input. Before that the wallet gives nothing up on their word.
 	LastingAbsences Feature = 10
 )

@@ -5,6 +5,7 @@ import (
 
 	"github.com/btcsuite/btcd/wire/v2"
 
+	"harborlane.example/spliced/internal/base/format"
 	"harborlane.example/spliced/internal/base/ln"
 	"harborlane.example/spliced/internal/bolt/bolt3"
 	"harborlane.example/spliced/internal/chain"
@@ -295,13 +296,16 @@ func (t *pass) gather(q quote, surplus ln.Sat) funds {
 		if next.Fee == 0 || lacks <= 0 {
 			return funds{coins, total, true}
 		}
+		need := t.need(q, next, lacks)
 		free := slices.IndexFunc(t.state.Coins, func(h heldCoin) bool {
+			if h.Lease.Use == unused && t.leavesToCut(h, need) {
+				return false
+			}
 			// One that a dearer claim could still spend may keep this one out of the mempool, so it is the last resort.
 			rival := t.rival(h)
 			return h.Lease.Use == unused && h.SpentAt == 0 && (rival == nil || rival.Fee < next.Fee || t.state.RefusedAt == t.Height)
 		})
 		if free < 0 {
-			need := t.need(q, next, lacks)
 			// A close that is pinned bids ever more, and must not take the coins that other closes need to pay the market.
 			need.Further, need.Overbids, need.PassedOver = paysMarket, overbids, t.blocksPassedOver()
 			if !paysMarket {
@@ -339,6 +343,7 @@ func (t *pass) leastFee(q quote, coins int) ln.Sat {
 // need asks for no more coins than the limit can carry at the market's rate.
 func (t *pass) need(q quote, next bid, lacks ln.Sat) wallet.Need {
 	n := wallet.Need{Amount: lacks, FeeRate: min(next.Rate, next.paid().Rate()), MaxCoins: 1, ForClose: true, Pressing: q.pressing || q.racing}
+	n.Part = q.id.Lease.whole().Use == forTimeouts && n.Pressing && t.KeepsReserve && t.awaitsCut() && format.Has(format.TimeoutParts)
 	if t.MaySleep {
 		n.Recalls = q.id.Lease.Use == forAnchor && q.lastRun
 		if q.id.Lease.Use == forSuccesses {

@@ -112,7 +112,8 @@ func (t *pass) returnCoins() {
 		done := t.final(held.SpentAt)
 		if held.SpentAt == 0 {
 			// A lease that the wallet refuses may have to make do with it.
-			done = held.Lease.Use == unused && !slices.ContainsFunc(held.Beside, t.justSpent) && len(t.shortages) == 0 && s.Asking == 0 && !t.gathers
+			wanted := (len(t.shortages) > 0 || s.Asking > 0 || t.gathers) && !slices.Contains(t.toCut, held.Coin)
+			done = held.Lease.Use == unused && !slices.ContainsFunc(held.Beside, t.justSpent) && !wanted
 		}
 		if done {
 			t.result.Returned = append(t.result.Returned, wallet.Returned{Coin: held.Coin, Rival: t.rival(held)})

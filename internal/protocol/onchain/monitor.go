@@ -299,6 +299,8 @@ type pass struct {
 	// inUse has the leases whose transactions can pay the market.
 	inUse             []lease
 	outpriced, heldUp bool
+	// toCut has the coins that go back to the wallet although a lease lacks one.
+	toCut []wallet.Coin
 }
 
 // Act decides what to do about everything that the Monitor has been told.

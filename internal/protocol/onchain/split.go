@@ -3,6 +3,8 @@ package onchain
 import (
 	"cmp"
 	"slices"
+
+	"harborlane.example/spliced/internal/protocol/wallet"
 )
 
 // A claim of one HTLC voids the transaction that times out all the others with it. A payee that had one mined in
@@ -15,6 +17,8 @@ const (
 	maxParts = 8
 	// leastPart keeps the cost of a part's coin from pricing out its HTLCs.
 	leastPart = 4
+	// cutTakes allows for a coin's return, its refund, and the ripening of its pieces.
+	cutTakes = 12
 )
 
 // timeoutLease returns the lease of an offered HTLC's timeout.
@@ -63,6 +67,31 @@ func (s *state) splitTimeouts(expiry uint32) (members []*output) {
 	}
 	slices.SortStableFunc(members, func(a, b *output) int { return cmp.Compare(b.Amount, a.Amount) })
 	return members
+}
+
+// awaitsCut reports whether the timeouts of some expiry are in parts, and no open forward's payer is about to run out.
+func (t *pass) awaitsCut() bool {
+	split := false
+	for _, members := range t.splits {
+		split = split || members != nil
+	}
+	return split && !slices.ContainsFunc(t.state.Outputs, func(o output) bool {
+		if o.SpentAt != 0 || o.HTLC == noHTLC || !o.Terms.Offered {
+			return false
+		}
+		h := &t.snap.HTLCs[o.HTLC]
+		return !h.Own && h.upstreamExpiry()-t.Height < cutTakes
+	})
+}
+
+// leavesToCut reports whether a part passes over a coin that the close has used before, and has it returned. It may be
+// the wallet's only one. A transaction that is voided never spends it, so no other part would ever get a coin.
+func (t *pass) leavesToCut(held heldCoin, n wallet.Need) bool {
+	leaves := n.Part && len(held.Beside) > 0 && n.Cuttable(held.Coin.Amount)
+	if leaves {
+		t.toCut = append(t.toCut, held.Coin)
+	}
+	return leaves
 }
 
 // whole returns the lease that this one's HTLCs were in before they left it, or itself.

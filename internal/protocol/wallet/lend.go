@@ -138,16 +138,21 @@ func (l *Lender) pickMost(coins []*coin, n Need) ([]*coin, *op.Error) {
 }
 
 // lendable returns the free coins that a need may have. Half of the reserve is for the first coin of a close with a
-// deadline. Once many coins are out the largest is kept too, since more can be cut from it.
+// deadline. Once many coins are out, or too few are left for a close's parts, the largest is kept too, since more can be cut from it.
 func (l *Lender) lendable(n Need) []*coin {
 	lent := l.wallet.coinsWhere(func(c *coin) bool { return c.Claimant != 0 })
 	reserveLent := len(slices.DeleteFunc(slices.Clone(lent), func(c *coin) bool { return !l.wallet.fitsReserve(c.Amount) }))
 	coins := l.wallet.unclaimed(n.Pressing && !n.Further || reserveLent < len(l.wallet.reserve(l.wallet.promised())))
-	if l.wallet.AnchorReserve == 0 || len(lent) < anchorCoins/2 || len(coins) == 0 {
+	if l.wallet.AnchorReserve == 0 || len(coins) == 0 {
 		return coins
 	}
 	largest := slices.MaxFunc(l.wallet.free(true), byAmount)
-	return slices.DeleteFunc(coins, func(c *coin) bool { return c == largest && c.Amount >= sparePieces*pieceFor(n.cost()) })
+	many := len(lent) >= anchorCoins/2 && largest.Amount >= sparePieces*pieceFor(n.cost())
+	claims := max(1+n.Behind, l.wants.byChannel[n.Claimant].claims) // The last of several needs has none behind it.
+	if tooFew := n.Part && len(coins) < claims && n.Cuttable(largest.Amount); many || tooFew {
+		return slices.DeleteFunc(coins, func(c *coin) bool { return c == largest })
+	}
+	return coins
 }
 
 func byAmount(a, b *coin) int { return cmp.Compare(a.Amount, b.Amount) }

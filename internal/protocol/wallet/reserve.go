@@ -50,6 +50,8 @@ type Need struct {
 	Outbids *Rival `cbor:"15,keyasint,omitzero"`
 	// Recalls says that a close with no reserve can neither wait nor outbid, so that a refund must do that for it.
 	Recalls bool `cbor:"16,keyasint,omitzero"`
+	// Part says that it is for timeouts of a close that has split them. Each part needs a coin, and can wait for a cut.
+	Part bool `cbor:"17,keyasint,omitzero"`
 	// Owed says that the money is a customer's, which comes before the part of the anchor reserve that has no coins of its own.
 	Owed bool `cbor:"-"`
 }

@@ -56,6 +56,9 @@ func (n Need) cost() ln.Sat { return n.Amount + n.FeeRate.Fee(bolt3.KeyInputWeig
 
 func pieceFor(cost ln.Sat) ln.Sat { return max(leastPiece, pieceMargin*cost) }
 
+// Cuttable reports whether a coin would make several pieces for needs like this one.
+func (n Need) Cuttable(amount ln.Sat) bool { return amount >= 3*pieceFor(n.cost()) }
+
 func (l *Lender) noteWant(n Need) {
 	if !n.Pressing || l.wallet.AnchorReserve == 0 {
 		return
