@@ -18,7 +18,7 @@ A hub admits a stranger's plain HTLC only while its wallet covers all such close
 
 The limit of this class can fall, so the control group recalls the unused leases at a block if they are over it. Until that block, a shard can still use a lease from before a withdrawal. The reserve itself cannot be withdrawn.
 
-Windowed forwards are counted at each block, and not leased. They are the payment path of every customer, must never be refused for a stranger's sake, and would ask the control group far too often.
+Windowed forwards are counted at each block, and not leased. They are the payment path of every customer, must not be refused for a stranger's sake, and would ask the control group far too often.
 
 **Wrong first.** The cover was the wallet's balance. The first test then lost a payment that it had admitted: eight coins of 12,500 sat cost 54,400 sat to spend at 100 sat/vB. The cover is now what the coins are worth at that rate, so a stranger's dust adds nothing either.
 
@@ -43,10 +43,24 @@ One pool for both would be exact, but a stranger with 2,000,000 sat could then s
 A routing peer's payments now wait for a lease as a stranger's do, and are `busy` when the wallet is too small, or when a new leader finds the control group silent for 2 s. Its channel's HTLCs are counted at each save, which has not been timed.
 The scenes of `pinnedcoins_test.go` switch the pool off, since they need a hub that has admitted too much.
 
+## Forwards with a claim window
+
+The payee's window does not protect the hub's timeout, which needs a coin. A hub whose wallet was empty still forwarded, so whoever was both payer and payee could take each such forward.
+The control group now tells the shards, with the reserve's coins, when the whole wallet could not pay for one close and one timeout at the market's feerate. They then refuse the windowed forwards that are worth claiming, as `busy`.
+That costs the payment path one test of a flag. It costs a hub that keeps a reserve and has never had a deposit all but its small forwards. See `TestAHubWithAnEmptyWalletForwardsNothingThatItWouldHaveToTimeOut`.
+
+It does not save a forward that was admitted before closes emptied the wallet, as in seeds-138280356. No stricter rule was built:
+
+| Rule | Why not |
+| --- | --- |
+| Lease the cover, as for plain HTLCs | Each channel with a forward in flight counts about 80,000 sat, so the default reserve would allow 24 at a time |
+| Refuse while the forwards that have outlasted a block pass the cover | [plumb-3](bugs/plumb-3-held-payments-stop-named-peers.md) measured that sum: 150 held payments used up a wallet of 3,000,000 sat. A stranger could stop every customer, at no cost |
+| Refuse only a payee that already holds a forward | A thief sends all of a channel's within one block, and has many channels |
+
 ## What is left
 
-Windowed forwards are never refused (`TestOpenBugAHubWithAnEmptyWalletForwardsToAPayeeWithAClaimWindow`), a spike can pass 100 sat/vB, and a pinned close bids more than the estimate.
-The rule counts money and not coins, so batch-1's 483 timeouts still depend on the wallet splitting a coin in time. Lowering the cover while few coins are free was not built: small HTLCs count only their amounts, so 483 would still fit, and windowed ones are not judged at all.
+A hub with any usable coin takes on more windowed forwards than it could time out (`TestOpenBugAHubForwardsMoreWithAClaimWindowThanItCouldTimeOut`), a spike can pass 100 sat/vB, and a pinned close bids more than the estimate.
+The rule counts money and not coins. The wallet [cuts those when a payee voids the timeouts](bugs/batch-1-one-claim-voids-all-timeouts.md).
 Strangers can fill the cover by locking up as much of their own money. That hinders only other strangers with no window.
 
 ## Tests

@@ -17,7 +17,7 @@ The simulator then had no excuse for a reserve that has run out, so the seed sti
 The simulator now has the excuse (`emptywallet.go`). It reads the hub's coins from the chain. It holds only if nothing but closes took the wallet below its reserve, so it would not have hidden the renewal below.
 At 6cd790d2 the seed fails without it and passes with it. Our first rule forgot the claim's change output, and missed this seed by 26 sat. No seed has yet shown its other half, for an incoming HTLC.
 
-**In format 10** the cover [takes in named peers](../covering-closes.md#named-peers), and the excuse holds only for an HTLC with a claim window. Those are still never refused, so a loss like this seed's remains possible.
+**In format 10** the cover [takes in named peers](../covering-closes.md#named-peers), and the excuse holds only for an HTLC with a claim window. Those are [refused only while the wallet is empty](../covering-closes.md#forwards-with-a-claim-window), so a loss like this seed's remains possible.
 
 ## The renewal was a new bug, which is fixed
 

@@ -3,6 +3,7 @@ package control
 import (
 	"slices"
 
+	"harborlane.example/spliced/internal/base/format"
 	"harborlane.example/spliced/internal/contract/slot"
 	"harborlane.example/spliced/internal/protocol/letters"
 	"harborlane.example/spliced/internal/protocol/wallet"
@@ -11,6 +12,7 @@ import (
 // toldReserve is what this leader has last told the shards of the reserve's coins, and under which map.
 type toldReserve struct {
 	coins []wallet.Coin
+	empty bool
 	by    *slot.Map
 }
 
@@ -20,11 +22,15 @@ func (c *control) tellReserve(height int32) {
 		return
 	}
 	coins, told := c.wallet.ReserveCoins(), &c.toldReserve
-	if told.by == c.slots.Map && slices.Equal(coins, told.coins) {
+	empty := format.Has(format.EmptyWallets) && !c.wallet.CanTimeOut()
+	if told.by == c.slots.Map && told.empty == empty && slices.Equal(coins, told.coins) {
 		return
 	}
-	*told = toldReserve{coins, c.slots.Map}
-	m := &letters.ReserveCoins{Coins: coins}
+	if empty && !told.empty {
+		c.Log.Warn("the wallet could not pay to time out a forward, so the hub refuses all but small ones; deposit more")
+	}
+	*told = toldReserve{coins, empty, c.slots.Map}
+	m := &letters.ReserveCoins{Coins: coins, Empty: empty}
 	m.Size = c.wallet.AnchorCoin()
 	for _, shard := range c.slots.Owners() {
 		c.tellGroup(shard, m)

@@ -7,6 +7,7 @@ import (
 	"harborlane.example/spliced/internal/base/codec"
 	"harborlane.example/spliced/internal/chain"
 	"harborlane.example/spliced/internal/contract/keyspace"
+	"harborlane.example/spliced/internal/groups/shard/service"
 	"harborlane.example/spliced/internal/protocol/channel"
 	"harborlane.example/spliced/internal/protocol/letters"
 	"harborlane.example/spliced/internal/protocol/wallet"
@@ -19,7 +20,17 @@ type reserveCoins struct{ *host }
 
 var reserveCoinsKey = []byte(keyspace.ReserveCoins)
 
-func (s reserveCoins) keep(m *letters.ReserveCoins) { s.env.Put(reserveCoinsKey, codec.Marshal(m)) }
+func (s reserveCoins) start(r *service.Registry) {
+	if stored := s.env.Get(reserveCoinsKey); stored != nil {
+		s.shared.WalletEmpty = s.KeepsReserve && codec.Stored[letters.ReserveCoins](stored).Empty
+	}
+	r.OnBlock(s.block)
+}
+
+func (s reserveCoins) keep(m *letters.ReserveCoins) {
+	s.shared.WalletEmpty = m.Empty
+	s.env.Put(reserveCoinsKey, codec.Marshal(m))
+}
 
 func (s reserveCoins) block(b *chain.Block) (changed bool) {
 	stored := s.env.Get(reserveCoinsKey)

@@ -94,7 +94,7 @@ func (s *shard) startServices(old bool) {
 	s.parking.start(r, func(choices []*entry, o htlc.Outgoing) bool { return old && s.doubtParked(choices, o) })
 	s.repayments.start(r)
 	r.OnBlock(closeCosts{&s.host}.block)
-	r.OnBlock(reserveCoins{&s.host}.block)
+	reserveCoins{&s.host}.start(r)
 
 	proposals{&s.host}.start()
 	publicChannels{&s.host}.start(r)

@@ -73,7 +73,7 @@ func (f *closeFees) withArriving(c *Channel) risk.Claims {
 }
 
 // ToTimeOut is what the wallet must have for a channel's windowed forwards, whose timeouts no window protects.
-// They are never refused for that, but leave less for strangers' plain HTLCs.
+// They are refused only while the wallet is empty, but leave less for strangers' plain HTLCs.
 func ToTimeOut(c *Channel) ln.Sat {
 	var claims risk.Claims
 	for _, h := range c.commits.HTLCs() {

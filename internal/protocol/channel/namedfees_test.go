@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"harborlane.example/spliced/internal/base/ln"
+	"harborlane.example/spliced/internal/contract/op"
 	"harborlane.example/spliced/internal/lab/openbugs"
 	"harborlane.example/spliced/internal/lab/rig"
 )
@@ -64,20 +65,41 @@ func TestStrangersThatFillTheWalletsCoverStopNoNamedPeer(t *testing.T) {
 	require.Equal(t, []*rig.End{strangers[0], s.payers[0]}, ends)
 }
 
-// The payee's window does not protect the hub's timeout, which needs a coin.
-func TestOpenBugAHubWithAnEmptyWalletForwardsToAPayeeWithAClaimWindow(t *testing.T) {
+// emptyHub returns the two ends of forwards with a claim window.
+func emptyHub(t *testing.T) (w *rig.World, hub *rig.Node, from, to *rig.End) {
 	t.Parallel()
-	w := rig.New(t, 1)
+	w = rig.New(t, 1)
 	payer, payee := w.Node("payer", rig.Options{}), w.Node("payee", rig.Options{})
-	hub := w.Node("hub", rig.Options{Hub: true, AnchorReserve: 100_000})
+	hub = w.Node("hub", rig.Options{Hub: true, AnchorReserve: 100_000})
 	w.Fund([]*rig.Node{payer, payee}, rig.Coin)
-	from, to := w.Open(payer, 1_000_000, 0, hub)[0], w.Open(payee, 1_000_000, 500_000_000, hub)[0]
-	from.Hold(to, smallPayment.Msat())
-	w.Run()
-	openbugs.Expect(t, "reserve-2", to.View().HTLCs == 0, "a hub forwards only what it could pay to time out")
+	return w, hub, w.Open(payer, 1_000_000, 0, hub)[0], w.Open(payee, 1_000_000, 500_000_000, hub)[0]
 }
 
-// Anybody can make forwards with a claim window, and the hub refuses none.
+// The payee's window does not protect the hub's timeout, which needs a coin.
+func TestAHubWithAnEmptyWalletForwardsNothingThatItWouldHaveToTimeOut(t *testing.T) {
+	w, hub, from, to := emptyHub(t)
+	for range 2 {
+		from.Hold(to, smallPayment.Msat()).Fails(op.Busy)
+		from.Pay(to, 100_000).Succeeds()
+		hub.Crash()
+		w.Heal()
+	}
+	w.Fund([]*rig.Node{hub}, 20_000)
+	from.Pay(to, smallPayment.Msat()).Succeeds()
+}
+
+// Anybody could stop a hub that refused these, by holding payments to itself.
+func TestOpenBugAHubForwardsMoreWithAClaimWindowThanItCouldTimeOut(t *testing.T) {
+	w, hub, from, to := emptyHub(t)
+	w.Fund([]*rig.Node{hub}, 20_000)
+	for range 4 {
+		from.Hold(to, smallPayment.Msat())
+		pass(w, 1)
+	}
+	openbugs.Expect(t, "reserve-2", to.View().HTLCs < 4, "a hub forwards only what it could pay to time out in a spike")
+}
+
+// Anybody can make forwards with a claim window, and the hub refuses none while it has a coin.
 func TestAStrangersHeldPaymentsLeaveANamedPeerItsCover(t *testing.T) {
 	t.Parallel()
 	s := newSmallReserveFor(t, 1, true)

@@ -52,6 +52,9 @@ func (s *payeeStake) recount(c *Channel) {
 
 // admit judges a windowed forward. inFlight is the sum of all the HTLCs that we have offered.
 func (s *payeeStake) admit(c *Channel, add *commitments.Add, inFlight ln.Msat) *op.Error {
+	if c.env.WalletEmpty && risk.WorthClaiming(add.Amount, c.env.Market()) { // Its payee could wait until the payer had been refunded.
+		return errWalletTooSmall
+	}
 	if inFlight+add.Amount <= forwardQuota(c) || !s.join(c, risk.Windowed) {
 		return nil
 	}

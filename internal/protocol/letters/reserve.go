@@ -17,6 +17,8 @@ type (
 		Size ln.Sat `cbor:"2,keyasint,omitzero"`
 		// Change has such coins. Only the shard's stored copy has any.
 		Change []wallet.Coin `cbor:"3,keyasint,omitzero"`
+		// Empty says that the whole wallet could not time out one forward at the market's feerate.
+		Empty bool `cbor:"4,keyasint,omitzero"`
 	}
 	// CoinTaken says that a close has taken one of those at a height, without an answer to its NeedCoins.
 	CoinTaken struct {

@@ -69,6 +69,8 @@ type Node struct {
 	Caveats chain.Caveats
 	// ChainUnsynced says that what the peers say cannot be checked against the chain just now.
 	ChainUnsynced bool
+	// WalletEmpty says that the wallet could not pay to time out a forward.
+	WalletEmpty bool
 	// Detached and VaultFull are as in recovery.VaultNews.
 	Detached, VaultFull bool
 	Grace               GracePeriod
