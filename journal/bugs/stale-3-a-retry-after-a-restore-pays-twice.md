@@ -74,7 +74,7 @@ One narrower cure was built as a prototype, and dropped. The phone put a tag of 
 The hub refused the second in one scene of four, where both went by its trampoline. Both were paid if the payee was the hub's own customer, if only the second invoice had a usable hint, or if the phone's new channel was with the payee.
 To cover hints too, every payment to an address would have to go by the trampoline at its higher price, or every forward would need a tag and a visit to that tag's shard. Neither was built. Neither helps a hub that pays, or a phone whose next channel is with another node.
 
-**A withdrawal whose lost transaction is in neither a block nor the server's mempool is repeated**, and both can be mined if the repeat takes other coins (`TestOpenBugAWithdrawalThatOnlyAMinerHasIsRepeatedAfterARecovery`).
+**A withdrawal whose lost transaction is in neither a block nor the server's mempool is repeated** where [the later rule](#a-key-with-no-history-after-060) does not reach, and both can be mined if the repeat takes other coins (`TestOpenBugAWithdrawalThatOnlyAMinerHasIsRepeatedAfterARecovery`).
 The disk, the chain and the request are the same as for a new withdrawal, so it cannot be refused. The only other cure is to make the two conflict. That was built: a withdrawal after a restore spent every free coin, and that test then passed.
 But a withdrawal under another key did the same, and so double-spent a lost one whose caller had been told that it was sent (`TestAnotherWithdrawalAfterARecoverySpendsOnlyTheCoinThatItNeeds` failed). It would do that to a customer's lost funding too.
 The node cannot tell the two requests apart, so the cure was dropped.
@@ -91,10 +91,11 @@ and the simulator's `TestARestoredHubCarriesOutNoKeyAgainThatHasNoHistory`, whos
 
 At first a keysend went by its own machine's format, so one that had yet to hear of the finalizing left the mark out. It now asks the key's shard first (`TestAMachineHearsTheClustersFormatBeforeItGoesByIt`).
 
-**Cost.** After a restore, a program that sends keys and no history can make none of these three payments until its operator or app has ended the wait. It needs format 10.
+**Cost.** After a restore, a program that sends keys and no history can make none of these payments until its operator or app has ended the wait. It needs format 10.
 
 **Where the rule stops, and why.**
 
 - A wallet from its seed is left out (`TestOpenBugAWalletFromItsSeedPaysARetriedAddressAgain`). That is how a user moves to a new phone, whose app has no old keys, and an app of 0.6.0 could not end the wait.
 - A review that a peer's mere word has begun is left out, or any peer could stop those payments.
-- Withdrawals and openings are left out. The chain and the mempool already stop nearly all their repeats, and they are how a restored node gets its money out and its channels back.
+- Openings are left out. The chain and the mempool already stop nearly all their repeats, and they are how a restored node gets its channels back.
+- Withdrawals were left out at first, for the same reasons. But the repeat that gets through pays twice, and a call with a history or with no key still gets the money out, as the CLI's does. So the rule now has them too (`TestAWithdrawalWithNoHistoryIsNotRepeatedThoughOnlyAMinerHasTheFirst`).

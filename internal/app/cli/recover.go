@@ -18,8 +18,8 @@ func (a *app) recoverCommand() *cobra.Command {
 If you still have the current directory, stop the node and put that back instead. Otherwise this command
 asks each peer to close its channel, and lets the node take new requests and new channels. The node has
 forgotten the idempotency keys since the backup, so first make sure that no client still retries an older call.
-For 30 days it refuses a keysend, or a payment to an address or an offer, whose key is new to it and comes
-without a history. Once no such retry can come, end that with --retries-ended.
+For 30 days it refuses a withdrawal, a keysend, or a payment to an address or an offer, whose key is new to it
+and comes without a history. Once no such retry can come, end that with --retries-ended.
 
 On a node whose directory is not stale, it does nothing. A node on a new host cannot tell a backup from
 a move, so use --declare-stale on each of its machines before you start them. Where another copy has

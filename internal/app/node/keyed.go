@@ -34,7 +34,14 @@ func (n *Node) bind(ctx context.Context, key *string, request op.Request) error 
 	if err := n.claimRequest(ctx, key, SpendingKeys, request); err != nil {
 		return err
 	}
-	_, err := n.storeBinding(ctx, binding(*key, request))
+	b := binding(*key, request)
+	var err error
+	if _, withdraws := request.(*op.Withdraw); withdraws { // The chain shows a lost state's only once a miner or our server has it.
+		b.NoHistory, err = n.lacksHistory(ctx, *key)
+	}
+	if err == nil {
+		_, err = n.storeBinding(ctx, b)
+	}
 	return err
 }
 

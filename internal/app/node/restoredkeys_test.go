@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"harborlane.example/spliced/internal/base/ln"
+	"harborlane.example/spliced/internal/chain/chaintest"
 	"harborlane.example/spliced/internal/contract/op"
 	"harborlane.example/spliced/internal/lab/rig"
 )
@@ -64,5 +65,23 @@ func TestAFailedInvoiceIsUnknownAfterARestoreOnlyForAKeyWithNoHistory(t *testing
 		}
 		require.Equal(s.t, op.PaymentUnknown, status(WithoutHistory(s.t.Context()), 1))
 		require.Equal(s.t, op.PaymentFailed, status(s.t.Context(), 2))
+	})
+}
+
+func TestAWithdrawalWithNoHistoryIsNotRepeatedThoughOnlyAMinerHasTheFirst(t *testing.T) {
+	onStage(t, func(s *stage) {
+		s.Fund([]*rig.Node{s.hub}, rig.Coin)
+		withdraw := func(ctx context.Context, key string) error {
+			return errOf(s.machine().Withdraw(ctx, &op.Withdraw{Key: key, Script: chaintest.Anyone, Amount: 50_000}))
+		}
+		bare, old := WithoutHistory(s.t.Context()), s.hub.Backup()
+		s.hub.Mute = true
+		require.NoError(s.t, withdraw(bare, "rent"))
+		s.hub.RollBack(old)
+		s.hub.Mute = false
+		s.hub.Recover()
+		s.Mine(3)
+		require.True(s.t, hasCode(withdraw(bare, "rent"), op.OutcomeUnknown))
+		require.NoError(s.t, withdraw(s.t.Context(), "with a history"))
 	})
 }

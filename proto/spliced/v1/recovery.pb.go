@@ -88,7 +88,7 @@ type Recovery struct {
 	StaleChannels int32 `protobuf:"varint,2,opt,name=stale_channels,json=staleChannels,proto3" json:"stale_channels,omitempty"`
 	// Our share of them, as the stale state has it.
 	StaleBalanceSat int64 `protobuf:"varint,3,opt,name=stale_balance_sat,json=staleBalanceSat,proto3" json:"stale_balance_sat,omitempty"`
-	// Keysend, PayLightningAddress and PayOffer refuse a new key without a history, until Recover with retries_ended.
+	// Withdraw, Keysend, PayLightningAddress and PayOffer refuse a new key without a history, until Recover with retries_ended.
 	AwaitsRetries bool `protobuf:"varint,4,opt,name=awaits_retries,json=awaitsRetries,proto3" json:"awaits_retries,omitempty"`
 	// Absent unless the node is a wallet that keeps its state in a vault.
 	Vault         *Vault `protobuf:"bytes,10,opt,name=vault,proto3" json:"vault,omitempty"`
@@ -341,7 +341,7 @@ func (x *GetRecoveryResponse) GetRecovery() *Recovery {
 
 type RecoverRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// No caller still retries a key from before the restore. Until this is said, or for 30 days, Keysend, PayLightningAddress
+	// No caller still retries a key from before the restore. Until this is said, or for 30 days, Withdraw, Keysend, PayLightningAddress
 	// and PayOffer answer outcome_unknown to a new key without a history. It can be said in a later call.
 	RetriesEnded  bool `protobuf:"varint,1,opt,name=retries_ended,json=retriesEnded,proto3" json:"retries_ended,omitempty"`
 	unknownFields protoimpl.UnknownFields

@@ -6,7 +6,7 @@ import (
 	"harborlane.example/spliced/internal/contract/keyspace"
 )
 
-// A keysend, or a payment to an address or an offer, has only its key to tell its retry from a new payment. A restored node has
+// A keysend, a withdrawal, or a payment to an address or an offer, may have only its key to tell its retry from a new payment. A restored node has
 // forgotten keys, so it takes none that comes without a history until it is told that the retries from before the restore have ended.
 
 // AwaitsRetries reports whether a key that the shard lacks may be one that a lost state has paid.
