@@ -22,6 +22,12 @@ Blocks are read again only for a peer that comes after those four weeks, or afte
 
 **Wrong first.** We took any epoch but zero for a sign of a restore. That held in the tests, but a real directory has one from its first start, so the script that found the bug still failed.
 
+## After a restore
+
+To keep all in those four weeks left a restored hub open to the same flood. The usual bound would not do there. A shard takes the closes of every other shard for strays, so an ordinary restore would pass it, and a pruned server cannot give a block again.
+So the room is then 25,000 outputs, about 550 MB for 48 shards, and four more for each of the node's channels. What goes first is not the oldest, but the commitment with the least money for each output.
+To push out a close of two outputs and 100,000 sat, a stranger must tie up about 9 bitcoins in a block's worth of outputs. Once anything has been dropped, the hub reads the blocks again for each lost channel that it hears of, so it misses that close only if its server has pruned them.
+
 ## What is left
 
-The bound is off in those four weeks, and for good after a restore from the seed, where any peer that connects may be owed a look-up by its own key.
+The bound is off for good after a restore from the seed, where any peer that connects may be owed a look-up by its own key.

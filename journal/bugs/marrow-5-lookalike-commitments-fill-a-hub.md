@@ -10,8 +10,10 @@
 
 With the script that found it, the hub has 104 MB after its restart. While such blocks keep coming it has about 1,280 MB, from the third to the twelfth, since each shard reads a whole block before it drops anything.
 
-**What is left.** Nothing is dropped for 4,032 blocks after a sign of a restore or a move, or on a node that was restored from its seed (`TestOpenBugLookalikesFillAHubJustAfterARestore`).
+At first nothing was dropped for 4,032 blocks after a sign of a restore. That time now has [a larger bound](../bounding-strays.md#after-a-restore).
 
-**Tests.** `TestAStrangersLookalikesDoNotFillASoundHub`, `TestALostChannelsCloseIsFoundAmongLookalikes` and `TestAFullIndexDropsTheOldestThatAreNotWanted`.
+**What is left.** Nothing is dropped on a node that was restored from its seed (`TestOpenBugLookalikesFillAHubThatIsRestoredFromItsSeed`).
+
+**Tests.** `TestAStrangersLookalikesDoNotFillASoundHub`, `TestALostChannelsCloseIsFoundAmongLookalikes`, `TestLookalikesNeitherFillARestoredHubNorPushOutItsOwnClose` and `TestAFullIndexDropsTheOldestThatAreNotWanted`.
 
 **Cost.** After a restore that nothing showed, our own close of a lost channel is missed if it has been dropped, and is older than both the last start and 2,016 blocks when its peer returns. `wallet.restore_height` then finds it.

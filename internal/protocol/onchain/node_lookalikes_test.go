@@ -94,9 +94,34 @@ func TestALostChannelsCloseIsFoundAmongLookalikes(t *testing.T) {
 	}
 }
 
-func TestOpenBugLookalikesFillAHubJustAfterARestore(t *testing.T) {
+// Its server may have pruned the block, so the close must outlast the flood in the index itself.
+func TestLookalikesNeitherFillARestoredHubNorPushOutItsOwnClose(t *testing.T) {
 	w := newLoneTown(t)
-	w.hub.RestoreCopy(w.hub.Backup())
-	w.flood()
-	openbugs.Expect(t, "marrow-5", mostStrays(w.hub) <= 5, "a hub keeps a bounded number of other people's commitments")
+	old := w.hub.Backup()
+	younger := w.Open(w.hub, rig.Capacity/4, 0, w.payee.Node)[0]
+	w.Advance(time.Minute)
+	w.payee.Wire.Cut()
+	w.forceClose(younger)
+	w.Mine(1)
+	closing := younger.View().ClosingTx
+	w.hub.RestoreCopy(old)
+	for range 5 {
+		w.flood()
+	}
+	require.Less(t, mostStrays(w.hub), 30, "of 41")
+	for _, g := range w.hub.Groups[1:] {
+		require.NotNil(t, g.Env().Get(append([]byte(keyspace.StrayCommitments), closing[:]...)))
+	}
+	w.Heal()
+	w.Advance(time.Minute)
+	require.Len(t, recovered(w.hub), 1)
+}
+
+func TestOpenBugLookalikesFillAHubThatIsRestoredFromItsSeed(t *testing.T) {
+	w := newLoneTown(t)
+	w.hub.RestoreSeed(1)
+	for range 5 {
+		w.flood()
+	}
+	openbugs.Expect(t, "marrow-5", mostStrays(w.hub) < 30, "a hub keeps a bounded number of other people's commitments")
 }

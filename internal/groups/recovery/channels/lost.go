@@ -15,6 +15,8 @@ type lostChannels struct {
 	claims    strayClaims
 	receipts  lostReceipts
 	archive   archiveIndex
+	// restoredRoom is the bound on strays after a sign of a loss, once this leader has needed it.
+	restoredRoom int
 	// heardAll says that reportStoredProofs has run.
 	heardAll bool
 	// disowned has the peer of each channel that counts toward that peer's disowned, if we dial it.

@@ -5,19 +5,23 @@ import (
 
 	"harborlane.example/spliced/internal/base/format"
 	"harborlane.example/spliced/internal/chain"
+	"harborlane.example/spliced/internal/contract/slot"
 	"harborlane.example/spliced/internal/groupkit/blockcursor"
+	"harborlane.example/spliced/internal/protocol/channel"
 	"harborlane.example/spliced/internal/protocol/stray"
 	"harborlane.example/spliced/internal/protocol/switchkit"
 )
 
 // Anybody can fill blocks with transactions in the shape of commitments, and each shard has an index of its own. So an index
-// keeps only the newest of those that show no sign of being ours, except while peers are expected to return lost channels' backups.
-// If one comes at another time, the blocks are read again. See journal/bounding-strays.md.
+// keeps only the newest of those that show no sign of being ours. It has more room while peers are expected to return lost channels' backups.
+// If one's close may have been left out, the blocks are read again. See journal/bounding-strays.md.
 
 const (
 	// maxStrayOutputs takes about 2 MB.
 	maxStrayOutputs = 5000
-	// keepAllFor is for how many blocks after a sign of a loss nothing is left out. Every lost HTLC has expired by then.
+	// After a sign of a loss there is room for restoredOutputs, and for a close of each of the node's channels, which other shards take for strays.
+	restoredOutputs, outputsPerClose = 25_000, 4
+	// keepAllFor is for how many blocks. Every lost HTLC has expired by then.
 	keepAllFor = 2 * switchkit.MaxExpiry
 )
 
@@ -29,7 +33,7 @@ type gaps struct {
 	Epoch *uint64 `cbor:"2,keyasint,omitzero"`
 	// LostSince is the first block that can have the close of a channel that the last restore lost. It is zero if there has been none.
 	LostSince int32 `cbor:"3,keyasint,omitzero"`
-	// KeepUntil is the last block at which nothing is dropped.
+	// KeepUntil is the last block with the larger room.
 	KeepUntil int32 `cbor:"4,keyasint,omitzero"`
 }
 
@@ -51,16 +55,21 @@ func (s *lostChannels) strayRoom(height int32) *stray.Room {
 	if !s.boundsStrays() {
 		return nil
 	}
-	if s.noteRestore(); height <= x.Gaps.KeepUntil {
-		return nil
-	}
-	return &stray.Room{Outputs: maxStrayOutputs, Wanted: s.mayBeOurs, LeftOut: func(height int32) {
+	s.noteRestore()
+	room := &stray.Room{Outputs: maxStrayOutputs, Wanted: s.mayBeOurs, LeftOut: func(height int32) {
 		if x.Gaps.LeftOut == 0 && x.Gaps.LostSince == 0 && len(x.leads.byHint) > 0 { // It has lost channels, at an unknown time.
 			x.Gaps.LostSince = x.From
 		}
 		x.Gaps.LeftOut = max(x.Gaps.LeftOut, height)
 		x.save(s.Env)
 	}}
+	if height <= x.Gaps.KeepUntil {
+		if s.restoredRoom == 0 {
+			s.restoredRoom = restoredOutputs + outputsPerClose*len(channel.Aliases(s.Env))*slot.Count/max(1, s.Slots.Mine().Len())
+		}
+		room.Outputs, room.ByWorth = s.restoredRoom, true
+	}
+	return room
 }
 
 // mayBeOurs reports whether claim could make anything of a commitment.
@@ -88,7 +97,7 @@ func (s *lostChannels) noteRestore() {
 	}
 }
 
-// keepAll lifts the bound. A lost channel is younger than the disk, so its close is in a block that was read after the restore.
+// keepAll raises the bound. A lost channel is younger than the disk, so its close is in a block that was read after the restore.
 // A restore that nothing showed at the time is taken to have been at the last start, or in the last two weeks.
 func (s *lostChannels) keepAll() {
 	x := s.search
