@@ -313,9 +313,9 @@ func (t *pass) abandonAt(o *output, p *path) int32 {
 // leftAt is abandonAt, unless the market falls.
 func (t *pass) leftAt(o *output, p *path) int32 {
 	switch {
-	case p != nil && t.pays(feebump.CalmRate, o, p):
+	case p != nil && t.pays(feebump.CalmRate, o, p), t.cheatRefunds(o) && (p == nil || t.pays(ln.MinFeeRate, o, p)):
 		return claim.NoDeadline
-	case t.cheatRefunds(o): // Not even the last resort has paid for its penalty by then.
+	case t.cheatRefunds(o): // No fall in fees would make it worth a penalty of its own.
 		return o.At + int32(o.Terms.RefundDelay)
 	case p != nil && t.pays(ln.MinFeeRate, o, p):
 		return max(p.From(o.At), t.waitingSince(o.OutPoint)) + patience
