@@ -39,11 +39,16 @@ These are `rush.toml` cut to 55 s with no settlement, at scale 0.12. Each machin
 | Before the line and this rule | 2.3 | 86,799 | 27 | 17 | 16 |
 | A queue of 1.5 s, and one lead a round | 2.3 | 294 | 0 | 4.5 | 12 after 6 s, and then 9 |
 | A queue of 1 s, and four leads at once | 2.1 | 0 | 0 | 1.7 | 12 after 4 s, and then none |
+| With the two rules below, and the processor back from 35 s | 2.1 | 31 | 0 | 1.4 | 16 until the queue stood, 12 and then 9 within 5 s |
 
 The third run showed a clash with the older rule. With fewer leads the machine's batches shrank, so its events cost twice the usual, and its late timers then made it *slow*. The other two got all its work, and had the late payments.
 Late timers now do not count against a machine that has a handicap for its queue, unless it gets under 40% of the processor that the others use.
 
 Another run began with a handicap of 30 on the control group's machine, from the opening of the channels, and collections kept it from ever seeing 30 s without a queue. A wait now counts only while there are payments, and a burst does not begin the 30 s anew.
+
+In the last run the leads did not come back before the end. The busy loop doubles an event's time, so the older rule for slower machines held a handicap of 46. Only the model, and the drain of the second run, show them coming back.
+
+`gray.toml` at scale 0.1, with four machines on three cores of a busy host, failed no payment and moved no lead for a queue. It still **failed** its limit, with a splicing p99 of 1,218 ms. Most of the late payments were in the second settlement, when flushes took 22 ms.
 
 ## Left open
 

@@ -44,6 +44,17 @@ These are real programs: `rush.toml` cut to 55 s with no settlement, at scale 0.
 | 2.6 | Before | 92,495 | 248 | 25 |
 | | With a line | 5,406 | 0 | 12 |
 
+These are `workloads/speed/past-capacity.toml` in the same setting, on later code with only the admission exchanged. The hub carries about 3,200 a second there. Each is one run.
+
+| Offered a second | | Goodput | `busy` answers | Failed | p99, s |
+| --- | --- | --- | --- | --- | --- |
+| 2,954 | Before | 2,901 | 8,059 | 0 | 2.8 |
+| | With a line. The peers stalled for about 5 s | 2,881 | 1,373 | 0 | 7.3 |
+| 3,243 | Before | 2,518 | 456,089 | 16,235 | Infinite |
+| | With a line | 3,212 | 1,864 | 0 | 4.8 |
+
+The last load is 12% over what the hub carried before. It is only about 1% over what it carries now, so a real run at 5% over that is still owed.
+
 ## When to ask
 
 Asking is a trap: the machine that asks aims at shorter waits than its neighbours, whose payments then take its processor. So each rule for beginning was a way back to the cliff.
@@ -59,9 +70,12 @@ The line aims at waits of 75 ms. At 60 the model carried 1.10 and had a p99 of 6
 
 ## After an outage
 
-[brink-3](bugs/brink-3-payers-are-sent-away-for-longer-than-an-overload-lasts.md) had the same advice run away, from a capacity that was measured in a storm of reconnections. Now `retry_after` is at most as long as the overload has lasted, with each second counted by its excess.
-Our first version had only that rule, and a real run reached 20 s within 5 s all the same: the excess of a machine that has just started is reckoned against next to nothing.
+[brink-3](bugs/brink-3-payers-are-sent-away-for-longer-than-an-overload-lasts.md) had the same advice run away, from a capacity that was measured in a storm of reconnections. Now `retry_after` is at most as long as the backlog has lasted, unless a steep surge has shown that it will last.
+Our first version counted each second by its excess, and a real run reached 20 s within 5 s all the same: the excess of a machine that has just started is reckoned against next to nothing.
 So in what looks like a storm the advice stays within 3 s, and retries keep their order. A payer counts its own backoff from the time that it heard of the overload, and not from before the outage.
+
+The next version took a real surge for a storm whenever its throughput dipped, which doubled the requests in the model. In `overload.toml` at scale 0.12, which the peers limit, goodput was 1,869 and 1,463 a second before,
+1,347 and 1,562 with that version, and 1,571 with the last. Those runs cannot tell the three apart.
 
 **We did not build a call back.** A refused payment has ended, and only the app can begin it again, so the node would have to hold it for up to 20 s or have the app poll. Neither helps payers of 0.6.0.
 A payment in line is in effect called when its turn comes, and the short advice covers the rest.

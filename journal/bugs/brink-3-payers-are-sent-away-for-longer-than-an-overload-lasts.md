@@ -11,10 +11,10 @@
 - A payer that got no answer in a second waited as long again as its payment was old, the outage included.
 - `Sockets()` counted the callers that waited in line.
 
-**Fix.** The hub's advice is at most as long as the overload has lasted. In what looks like a storm it is at most 3 s, and retries keep their order. A payer counts from the time that it heard of the overload.
+**Fix.** The hub's advice is at most as long as the backlog has lasted, except in a steep surge. In what looks like a storm it is at most 3 s, and retries keep their order. A payer counts from the time that it heard of the overload.
 Only links that a shard has vouched for make a machine full. [The cliff](../the-cliff.md#after-an-outage) has the design.
 
 **Test.** `TestNobodyIsSentAwayForLongInAStormOfReconnections`, `TestAnOldPaymentIsNotSentAwayForLongerThanTheOverloadHasLasted` and `TestCallersWaitInABoundedLineAndNotInTheKernel`.
-In the script's workload with 8,500 peers at 890 payments a second, three machines on one core and payers without the change, 1,689 of 53,210 payments failed before, and none after. Each is one run.
+In the script's workload with 8,500 peers at 890 payments a second, three machines on one core and payers without the change, 1,689 of 53,210 payments failed before, in one run, and 0 and 7 in two runs after. The script itself needs twelve cores, and was not run with the fix.
 
 **What it cost.** A refused payer asks about every 3 s in a storm, where it soon asked every 20 s. A payer of 0.6.0 that gets no answer still waits as long as its payment is old, so the slowest in that run took 29.8 s.
