@@ -43,7 +43,7 @@ The last run also showed that the throttle made peers look stranded. They came b
 
 ## With the cards 85% used
 
-[The scene](scenes/full_cards.py) is the same on cards of 9,176 packets a second, with the peers on two cores. The machines' own traffic and the pings take about 7,800 in service. The runs with that card had their fault 21 s after the set-up, when fewer pings were due yet. Each row is one run, on a busy host.
+[The scene](scenes/full_cards.py) is the same on cards of 9,176 packets a second, with the peers on two cores. The machines' own traffic and the pings take about 7,800 in service. Most runs had their fault 21 s after the set-up, when fewer pings were due, and the cards were 60 to 76% used just before it. Each row is one run, on a busy host.
 
 | Hub | Peers | All were linked after | 80% of the payments for 10 s, by |
 | --- | --- | --- | --- |
@@ -64,6 +64,8 @@ at the wrong machine would save about 7 s by reckoning, and was not built. Admit
 **What is missed is the payments' return.** The limit on payments grows back from its least by a fifth each second. The patch is quicker, but by then most phones have a payment waiting. Their requests and the pings both ways take about half of the card, so the backlog keeps itself up. It is not in the product, because each run relapsed.
 
 In one of those runs the elections under loss had left one machine with 7,800 peers, which its card cannot carry. It was then judged slow, and its peers filled the other two. A round trip is now no symptom for two minutes after a machine has kept callers out. Nothing yet makes a first election wait for a group's home.
+
+With the cards 65% used and peers of 0.6.0, the hub served again after 55 s, and with the patch after 50 s. One more run without the patch shared its cores with tests, and made only 408 payments a second at 75 s. So the margin there is thin too.
 
 With a frozen survivor at 85%, the hub served after 30 s. With no fault and a crowd that had connected together, it served all along. Both runs had the peers of 0.6.0.
 
