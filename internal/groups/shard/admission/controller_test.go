@@ -34,6 +34,7 @@ func (m *model) staysFast(t *testing.T, peak float64) {
 	} else {
 		assert.Less(t, m.p99(), longestLine+1500*time.Millisecond)
 		assert.Zero(t, m.abandoned)
+		assert.Zero(t, total(m.refused[:]))
 	}
 }
 
@@ -67,6 +68,7 @@ func TestUnderCapacityNobodyAsks(t *testing.T) {
 			s.length = 50 * second
 			m := s.run()
 			assert.Zero(t, total(m.asked[:]), "%s, seed %d: %d refused", name, s.seed, total(m.refused[:]))
+			assert.Zero(t, total(m.limited[:]), "%s, seed %d: nor does anybody wait in line", name, s.seed)
 		}
 	}
 }
@@ -104,6 +106,8 @@ func TestLastingWorkOfAnotherKindLowersTheLimit(t *testing.T) {
 	assert.Greater(t, m.leanest(20, 80), 0.4)
 	assert.Less(t, percentile(m.inFlight, 85), 1500*time.Millisecond)
 	assert.Positive(t, total(m.asked[40:50]), "a line cannot hold it")
+	assert.Less(t, m.p99(), longestLine+1500*time.Millisecond)
+	assert.Less(t, percentile(m.attemptsFrom(35), 85), 1500*time.Millisecond, "once payers ask, the line is gone")
 }
 
 // admitInTurn gives room to one request at a time, and returns their IDs in that order.

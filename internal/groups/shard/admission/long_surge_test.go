@@ -26,7 +26,9 @@ func TestAStallJustUnderCapacityCausesNoRefusal(t *testing.T) {
 	for seed, stall := range []time.Duration{300 * time.Millisecond, second, second, 2 * second} {
 		s := longSurge(seed, 0.95)
 		s.length, s.speed = 60*second, between(1, 0, 20*second, stall)
-		assert.Zero(t, total(s.run().refused[:]), "after a stall of %v", stall)
+		m := s.run()
+		assert.Zero(t, total(m.refused[:]), "after a stall of %v", stall)
+		assert.Zero(t, total(m.limited[:]), "nor does anybody wait in line after a stall of %v", stall)
 	}
 }
 

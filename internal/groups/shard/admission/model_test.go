@@ -86,6 +86,8 @@ type model struct {
 	admitted, took, inFlight []time.Duration
 	slowest                  time.Duration
 	abandoned                int
+	// attempts has the times of admitted again, by the second in which each began.
+	attempts [200][]time.Duration
 }
 
 func (s scenario) run() *model {
@@ -242,6 +244,7 @@ func (m *model) serve(c *machine, p *payment) {
 		m.paid[m.now/time.Second]++
 		m.admitted, m.slowest = append(m.admitted, m.now-p.tried), max(m.slowest, m.now-p.due)
 		m.took, m.inFlight = append(m.took, m.now-p.due), append(m.inFlight, m.now-p.let)
+		m.attempts[p.tried/time.Second] = append(m.attempts[p.tried/time.Second], m.now-p.tried)
 	case stages:
 		return
 	}
@@ -249,6 +252,11 @@ func (m *model) serve(c *machine, p *payment) {
 }
 
 func (m *model) p99() time.Duration { return percentile(m.admitted, 99) }
+
+// attemptsFrom has the sorted times of the attempts that began from a second on, and succeeded.
+func (m *model) attemptsFrom(second int) []time.Duration {
+	return slices.Sorted(slices.Values(slices.Concat(m.attempts[second:]...)))
+}
 
 func percentile(sorted []time.Duration, p int) time.Duration { return sorted[len(sorted)*p/100] }
 
