@@ -8,10 +8,18 @@ One file for each bug: who found it, how it showed, its cause, the fix and its t
 | Rank | Fixed | Narrowed, and still open | Not reached |
 | --- | --- | --- | --- |
 | 1, with a script | All 46 | roll-1, oath-1 and grit-2 have a rest in what 0.6.0 left behind | |
-| 1, from earlier releases | roll-3 to roll-7, roll-9, roll-11, queue-1 | stale-3, draper-6, known-4, the claims of a shard with no leader, rollback-1, unlisted-11, logs-1, open-restore, reserve-2, joiner-2 | dates-1, seeds-138280356, batch-1, joiner-3 |
-| 2 to 4 | ballot-2, ballot-4, ballot-5, bolts-3, bolts-7, brink-2, grit-8, grit-9, oath-8, oath-10, seam-3, seam-5, seam-7, seam-8, sealed-3, sealed-4, sealed-5, sealed-12, sealed-13, sentry-5, sentry-6, sentry-11, upkeep-2 | brink-1, grit-10, pledge-6, roll-16 | All others |
+| 1, from earlier releases | roll-3 to roll-7, roll-9, roll-11, queue-1 | stale-3, draper-6, known-4, the claims of a shard with no leader, rollback-1, unlisted-11, logs-1, open-restore, reserve-2, joiner-2, dates-1, seeds-138280356, batch-1, joiner-3 | |
+| 2 to 4 | arrival-2, arrival-3, arrival-4, arrival-5, arrival-7, arrival-8, arrival-9, ballot-2, ballot-3, ballot-4, ballot-5, ballot-6, bolts-2, bolts-3, bolts-6, bolts-7, bolts-12, bolts-13, bolts-16, brink-2, brink-3, brink-4, brink-5, brink-6, brink-7, grit-8, grit-9, grit-10, hops-5, latch-1, latch-2, latch-3, latch-4, latch-6, latch-7, latch-8, latch-9, oath-8, oath-10, pledge-1, pledge-2, pledge-3, pledge-4, pledge-5, report-7, roll-12, roll-15, sealed-3, sealed-4, sealed-5, sealed-8, sealed-9, sealed-12, sealed-13, seam-3, seam-5, seam-6, seam-7, seam-8, sentry-5, sentry-6, sentry-10, sentry-11, street-3, upkeep-2, upkeep-6, upkeep-7, upkeep-8, upkeep-9 | brink-1, pledge-6, roll-8, roll-16, trefund-1 | All others |
 
-The models that tested 0.6.0 again named their finds marrow, tapes and warder. Those that tested the fixes named theirs assay, sounder, plumb and reel.
+Of those fixed, arrival-2, arrival-3, arrival-4, arrival-7, arrival-8, brink-3, report-7 and sentry-10 each leave a smaller case, which [the known issues](../../docs/known-issues.md) state. The script of brink-3 has not been run with its fix.
+
+The models that tested 0.6.0 again named their finds marrow, tapes and warder. Those that tested the fixes named theirs assay, sounder, plumb and reel. This table has the finds that are open or were fixed last. Each other one's file gives its state.
+
+| State | Bugs |
+| --- | --- |
+| Fixed | flakes-24, hops-8, limits-1, marrow-4, plumb-5, reel-1, reel-3, warder-3, warder-4, and wire-1 for peers of 0.7.0 |
+| Narrowed, and still open | marrow-5, plumb-3, sounder-4 |
+| Open | limits-2, tapes-1 to tapes-5 |
 
 ## The bugs of 0.4.0
 
@@ -69,6 +77,13 @@ Some earlier bugs have some of those names too. Those that are open are in [the 
 | [archive-1 and archive-2](archive-1-retries-of-all.md) | a restored hub repeated an opening or a withdrawal of `all` |
 | [archive-3, archive-4](archive-3-a-push-had-one-receipt-and-no-tag.md) | the receipt of a spliced-in payment did not name its payers |
 | [arrival-1](arrival-1-a-woken-wallet-is-never-repaid.md) | a wallet that only wakes never gets what the hub owes it |
+| [arrival-2](arrival-2-a-payment-that-two-channels-have-room-for-is-charged.md) | a payment that two channels had room for was charged, or failed |
+| [arrival-3](arrival-3-a-purchase-behind-another-brings-no-room.md) | a purchase behind another brought no room |
+| [arrival-4](arrival-4-a-payment-just-after-the-start-fails-for-good.md) | a payment just after `Start` failed for good |
+| [arrival-5](arrival-5-everything-just-after-the-start-is-a-tenth.md) | just after `Start`, everything was a tenth of the balance |
+| [arrival-7](arrival-7-a-close-leaves-arriving-money-in-new-channels.md) | a close to an address left arriving money in new channels |
+| [arrival-8](arrival-8-a-history-from-the-seed-counts-money-twice.md) | a history from the seed counted money twice |
+| [arrival-9](arrival-9-an-upgraded-history-counts-a-repayment-twice.md) | an upgraded wallet's history counted a repayment twice |
 | [assay-1](assay-1-an-upgrade-reopens-a-finished-recovery.md) | a node that had recovered under 0.6.0 refused new keys once upgraded |
 | [assay-2](assay-2-an-absent-hub-makes-another-close.md) | while one hub was away, a resumed wallet never gave back another's held payment |
 | [assay-3](assay-3-an-early-retry-is-paid-twice.md) | a keysend that a resumed phone retried before its hub had answered was paid twice |
@@ -99,10 +114,15 @@ Some earlier bugs have some of those names too. Those that are open are in [the 
 | [birth-1](birth-1-a-new-hub-says-it-has-lost-settlements.md) | a new hub said that it had lost settlements |
 | [bolts-1](bolts-1-a-restored-payer-pays-an-offer-twice.md) | a restored payer paid an offer twice |
 | [bolts-10](bolts-10-a-web-request-every-four-seconds-keeps-a-phone-awake.md) | a web request every four seconds keeps a phone awake |
+| [bolts-12](bolts-12-an-offer-cannot-use-two-channels.md) | an offer or an address could not use two channels |
+| [bolts-13](bolts-13-an-offer-under-the-policys-minimum-is-never-paid.md) | an offer under the policy's minimum was never paid |
+| [bolts-16](bolts-16-an-unknown-success-action-is-paid-for.md) | an unknown success action was paid for and dropped |
 | [bolts-18](bolts-18-an-addresss-invoice-is-cancelled-after-a-minute.md) | an address's invoice is cancelled after a minute |
+| [bolts-2](bolts-2-a-wallet-buys-room-that-it-has.md) | a wallet bought room that it had |
 | [bolts-3](bolts-3-a-probe-funds-a-channel.md) | a probe still makes the hub fund a channel |
 | [bolts-4](bolts-4-a-stranger-learns-whose-offer-it-is.md) | a stranger learns whose offer it is |
 | [bolts-5](bolts-5-three-requests-a-second-stop-a-wallets-offers.md) | three requests a second stop a wallet's offers |
+| [bolts-6](bolts-6-redeem-uses-up-a-voucher.md) | `spliced redeem` used up a voucher on an invoice that could not be paid |
 | [bolts-7](bolts-7-tokens-share-the-keys-of-offers.md) | tokens shared the keys of offers |
 | [bolts-8](bolts-8-a-stranger-makes-a-phone-upload-a-gigabyte-an-hour.md) | a stranger makes a phone upload a gigabyte an hour |
 | [bolts-9](bolts-9-strangers-fill-a-phones-link.md) | strangers fill a phone's link |
@@ -114,6 +134,10 @@ Some earlier bugs have some of those names too. Those that are open are in [the 
 | [brink-1](brink-1-redials-keep-a-hub-down.md) | after a fault of 2 s, the peers' redials keep a hub down for good |
 | [brink-2](brink-2-a-stopped-group-stays-in-memory.md) | a stopped group stays in memory until the next block |
 | [brink-3](brink-3-payers-are-sent-away-for-longer-than-an-overload-lasts.md) | payers are sent away for longer than an overload lasts |
+| [brink-4](brink-4-a-stalled-machine-takes-the-others-leads.md) | a stalled machine took the healthy one's leads |
+| [brink-5](brink-5-the-lab-understates-convergence.md) | the lab understated the time to converge |
+| [brink-6](brink-6-relays-outlast-their-storm.md) | relays outlasted the storm that made them |
+| [brink-7](brink-7-a-settlement-starves-among-dozing-members.md) | a settlement starved while its members kept dozing off |
 | [brute-1 to brute-5, warden-2](brute-1-payments-that-can-be-routed-fail.md) | payments that can be routed within their fee limit fail for good |
 | [bursar-1 to bursar-3](bursar-1-a-doubtful-offer-was-booked-as-a-part.md) | a restored hub booked its guesses |
 | [bursar-4](bursar-4-an-unsigned-forward-wakes-nobody.md) | a forward that is unsigned when its payee leaves wakes nobody |
@@ -255,6 +279,7 @@ Some earlier bugs have some of those names too. Those that are open are in [the 
 | [flakes-21](flakes-21-tests-that-assume-a-quick-host.md) | tests of the programs assumed a quick host |
 | [flakes-22](flakes-22-four-tests-that-a-moment-could-fail.md) | four tests that a moment's delay could fail |
 | [flakes-23](flakes-23-a-prefetch-races-with-a-tap.md) | a prefetch races with a tap that writes |
+| [flakes-24](flakes-24-a-slow-host-takes-a-second-thread.md) | a slow host takes a second thread |
 | [flakes-3](flakes-3-core-lightning-is-not-dialled-again.md) | tests with Core Lightning wait for a link that nobody dials again |
 | [flakes-4](flakes-4-an-election-discards-a-long-record.md) | an election discards a record that is still on its way |
 | [flakes-5](flakes-5-a-dead-candidate-shows-as-signed.md) | a candidate that is no longer pending still shows as signed |
@@ -328,11 +353,14 @@ Some earlier bugs have some of those names too. Those that are open are in [the 
 | [history-1](history-1-a-peer-that-will-not-splice.md) | a peer that will not splice grows its penalty history without limit |
 | [hooper-1](hooper-1-the-planner-was-too-eager.md) | the planner took coins, capped bids and held claims back too readily |
 | [hops-1](hops-1-a-stale-block-kills-a-live-settlement.md) | a stale block makes a hub disown a live settlement |
+| [hops-5](hops-5-a-finished-payment-stays-in-flight.md) | a payment that had succeeded was shown as in flight |
 | [hops-6](hops-6-one-peer-fills-every-other-members-candidates.md) | one peer fills every other member's candidates |
+| [hops-8](hops-8-a-stale-block-makes-the-wallet-give-up.md) | a stale block makes the wallet give up a live transaction |
 | [hunches-3](hunches-3-a-restored-light-phone-repeats-addresses.md) | a restored light phone repeated addresses |
 | [report-5, provider-7](ignored-arguments.md) | calls ignored an argument, or blamed the wrong one |
 | [interop](interop-lnds-node-key.md) | A test with lnd fails now and then with `no_route` |
 | [joiner-1 to joiner-3](joiner-1-holes-in-the-proof-by-a-debt-note.md) | holes in the proof by a debt note |
+| [joiner-3](joiner-3-a-late-note-costs-a-restored-hub.md) | a restored hub paid a late note, and also refunded its payer |
 | [joints-1](joints-1-a-recall-stops-the-channel.md) | a phone that signed first recalls its coin, and its channel then carries nothing |
 | [joints-2](joints-2-a-splice-in-withdrawn-at-its-quote.md) | a withdrawn splice-in whose limit was its quote is never replaced, if its end has no balance |
 | [joints-3](joints-3-a-replacement-under-the-least-size.md) | `accept.min_channel_sat` refuses the replacement of a withdrawn splice |
@@ -421,6 +449,8 @@ Some earlier bugs have some of those names too. Those that are open are in [the 
 | [light-1](light-1-a-flood-hides-a-close.md) | a flood of the funding's script hides a close from a light phone |
 | [light-2](light-2-a-restore-misses-its-own-close.md) | a light restore misses the phone's own close after many splices |
 | [light-3](light-3-a-large-history-is-never-read.md) | a light restore never ends if the wallet's transactions pass 64 MB |
+| [limits-1](limits-1-a-low-disk-elsewhere-holds-up-a-repair.md) | a low or slow disk elsewhere held up a repair for good |
+| [limits-2](limits-2-a-disk-is-lost-during-a-repair.md) | a disk that is lost during a repair stops a group of three |
 | [links-2](links-2-a-blind-start-hangs-payments.md) | a phone that starts without its chain server goes online and drops the hub's signature |
 | [links-3](links-3-first-payment-priced-out.md) | in a spike an invoice that buys a channel gets none, and is busy at every try |
 | [links-4](links-4-a-mined-splice-never-locks.md) | a splice that is mined and never locked raises no alarm |
@@ -534,6 +564,11 @@ Some earlier bugs have some of those names too. Those that are open are in [the 
 | [peer-7](peer-7-warnings-fill-the-log.md) | a stranger writes 65 MB a second to the log |
 | [penalty-never-outbids-a-timeout](penalty-never-outbids-a-timeout.md) | A penalty never outbids the cheat's unmined timeout |
 | [pending-1](pending-1-a-close-that-the-wallet-hears-of-late.md) | a close that the wallet hears of late stays pending for ever |
+| [pledge-1](pledge-1-the-total-counts-money-twice.md) | for a moment, the total counted money twice or not at all |
+| [pledge-2](pledge-2-the-history-does-not-add-up-after-a-force-close.md) | after a force-close the history did not add up |
+| [pledge-3](pledge-3-the-history-lacks-the-fee-of-a-bump.md) | the history lacked the fee with which a phone bumped its peer's splice |
+| [pledge-4](pledge-4-a-policy-refuses-an-offer-that-has-room.md) | a policy's range refused an offer's payments though the channel had room |
+| [pledge-5](pledge-5-a-force-close-puts-a-sent-payment-back-in-the-total.md) | a force-close put a payment in flight back into the total |
 | [pledge-6](pledge-6-a-resumed-wallet-keeps-a-payment-pending.md) | a resumed wallet kept a finished payment pending for 460 blocks |
 | [pledge-7](pledge-7-a-resumed-wallet-cancels-a-paid-invoice.md) | a resumed wallet cancelled a paid invoice |
 | [pledge-8](pledge-8-a-restored-phone-pays-an-offer-twice.md) | a restored payer paid an offer twice |
@@ -544,6 +579,7 @@ Some earlier bugs have some of those names too. Those that are open are in [the 
 | [plumb-2](plumb-2-one-limit-holds-up-anothers-opening.md) | one caller's fee limit holds up another's opening |
 | [plumb-3](plumb-3-held-payments-stop-named-peers.md) | a stranger's held payments stop a hub's named peers |
 | [plumb-4](plumb-4-a-limit-before-finalize-stops-all-bumps.md) | a transaction with a fee limit from before `finalize` is never bumped |
+| [plumb-5](plumb-5-a-repaid-push-still-reads-as-owed.md) | a push that the hub has repaid still reads as owed |
 | [porter-1, porter-2, porter-3, porter-4, porter-5](porter-1-a-second-hub-holds-a-payment.md) | faults in the fixes of daily-7, unlisted-24 and manual-6 |
 | [porter-3 and porter-4](porter-3-tokens-and-webhooks.md) | a token paid for others' channels, and two fixes waited for `cluster finalize` |
 | [porter-6](porter-6-a-small-output-keeps-a-close-open.md) | a small output kept a force-close open for months |
@@ -627,6 +663,7 @@ Some earlier bugs have some of those names too. Those that are open are in [the 
 | [replicas-7, 10, 11, fringe-3](replicas-7-a-live-replica-is-dropped.md) | an operator's step stopped a group, never ended, or was refused |
 | [report-2](report-2-a-slow-clock-dates-the-books.md) | a slow clock dates the books |
 | [report-4, report-6, provider-5](report-4-each-call-guesses-a-codes-kind.md) | scanned codes that were misread or refused |
+| [report-7](report-7-a-burst-of-payments-arrives-one-at-a-time.md) | a burst of large payments arrived one splice at a time |
 | [reports-1](reports-1-a-light-phone-with-no-estimate.md) | a light phone was robbed if its server had no fee estimate |
 | [reports-3, roots-6](reports-3-a-fast-clock-spoils-later-updates.md) | a moment with a fast clock does lasting damage |
 | [reports-4](reports-4-hard-links-and-other-faults-of-files.md) | reports-4 and other faults of a node's files |
@@ -663,6 +700,8 @@ Some earlier bugs have some of those names too. Those that are open are in [the 
 | [rise-9](rise-9-a-phone-closes-early-for-its-own-payments.md) | a phone with a reserve closed its channel early for its own payments |
 | [roll-1](roll-1-a-retry-under-another-token-pays-twice.md) | a retry under a successor token paid twice |
 | [roll-11](roll-11-a-silence-ends-the-wait-for-forwards.md) | a silence or a restart ended the wait for a drained machine's forwards |
+| [roll-12](roll-12-a-splice-outlives-a-revocation.md) | a splice call could outlive `token revoke` |
+| [roll-15](roll-15-a-timed-out-payment-counts-as-delivered.md) | a payment that timed out after its preimage still counted as delivered |
 | [roll-16](roll-16-bumps-pass-a-callers-fee-limit.md) | automatic bumps pass a caller's fee limit |
 | [roll-2](roll-2-a-retried-offer-is-paid-twice-after-a-restore.md) | a retried offer was paid twice after a restore |
 | [roll-3](roll-3-a-survivor-that-lacks-old-history-never-serves.md) | a survivor that lacked its old penalty history never served again |
@@ -670,6 +709,7 @@ Some earlier bugs have some of those names too. Those that are open are in [the 
 | [roll-5](roll-5-a-wallet-at-its-quota.md) | a wallet at its quota could neither pay nor prune |
 | [roll-6 and sealed-10](roll-6-a-second-move-forgets-the-first-vault.md) | a vault that was left unheard was never told |
 | [roll-7](roll-7-a-restore-drops-the-tower.md) | a restore drops the tower in silence |
+| [roll-8](roll-8-a-slow-clock-adds-a-row-to-an-exported-period.md) | a slow clock added a row to an exported period |
 | [roll-9](roll-9-a-phone-with-no-vault-cannot-refund.md) | a phone with no vault cannot refund a payment made during a splice |
 | [rollback-1, rollback-2](rollback-1-two-phones-after-a-vaults-rollback.md) | after a vault has lost a restore, the replaced phone acts again, and its successor overwrites that |
 | [roots-3](roots-3-a-halted-copy-closes-younger-channels.md) | an old directory that is started by mistake closes younger channels |
@@ -703,11 +743,13 @@ Some earlier bugs have some of those names too. Those that are open are in [the 
 | [sealed-4](sealed-4-a-vault-stays-down-after-a-failover.md) | the vault stayed down if the primary first lost its standbys |
 | [sealed-5](sealed-5-a-silent-host-with-two-addresses.md) | a silent host with two addresses kept the vault down |
 | [sealed-7](sealed-7-a-phone-in-use-cannot-be-replaced.md) | a phone that was in use could not be replaced |
+| [sealed-8](sealed-8-a-restored-hub-does-not-wait-for-its-vault.md) | a restored hub did not wait for a vault that was restarting |
 | [sealed-9](sealed-9-a-hubs-machines-cut-each-other-off-from-the-vault.md) | a hub's machines cut each other off from the vault |
 | [seam-1](seam-1-a-restore-leaves-an-addresses-invoice-open.md) | a restore left the invoice of a Lightning address open, and it was paid twice |
 | [seam-3](seam-3-a-rotated-token-cannot-find-its-payment.md) | a rotated token was told that its own payment did not exist |
 | [seam-4](seam-4-a-hub-with-a-token-key-sells-capacity-to-anybody.md) | a hub with a token key sells capacity to anybody |
 | [seam-5](seam-5-a-long-key-ends-the-lists.md) | a long key ended the lists of payments and the history |
+| [seam-6](seam-6-a-restored-history-calls-a-balance-a-fee.md) | a restored wallet's history called its whole balance a fee |
 | [seam-7](seam-7-any-token-names-a-key-owner-for-an-offer.md) | any token could give `key_owner` with `CreateOffer` |
 | [seam-8](seam-8-the-list-of-offers-waits-for-the-chain.md) | an app's list of offers waited for the chain |
 | [seams-1](seams-1-cancelled-splice-out-stays.md) | a cancelled splice-out keeps its money if its replacement is over the fee limit |
@@ -736,6 +778,7 @@ Some earlier bugs have some of those names too. Those that are open are in [the 
 | [seeds-9100082](seeds-9100082-a-prepaid-claim-is-the-payers-price.md) | the simulator held a prepaid claim to the wrong node's estimate |
 | [seeds-95000005](seeds-95000005-the-check-measured-a-claim-after-signing.md) | the simulator measured a claim after it was signed |
 | [sentry-1](sentry-1-a-guarded-phone-loses-a-payment-by-closing.md) | a guarded phone loses a payment by closing the channel for it |
+| [sentry-10](sentry-10-a-sponsors-coin-is-not-in-the-history.md) | the sponsor's coin was missing from the history |
 | [sentry-11](sentry-11-the-towers-alarm-is-late-and-stays.md) | the tower's alarm comes late, and stays on a closed channel |
 | [sentry-2](sentry-2-the-tower-pays-half-in-a-calm-market.md) | the tower gives half of a payment to the miners in a calm market |
 | [sentry-3](sentry-3-a-late-enrolment-is-called-guarded.md) | a channel that enrols after its close is called guarded |
@@ -775,6 +818,7 @@ Some earlier bugs have some of those names too. Those that are open are in [the 
 | [sim-3](sim-3-a-payment-beside-a-signed-close-is-unknown.md) | a payment that never left is called `unknown`, after a crash in a cooperative close |
 | [sim-4](sim-4-a-parked-forward-hurries-an-older-close.md) | a parked forward hurries a close that cannot have carried it |
 | [sim](sim-a-copy-that-begins-again.md) | a copy that begins again at its source never ends |
+| [sim](sim-a-refilled-group-under-a-pruned-server.md) | the simulator blamed a leader that could not yet know that it was blind |
 | [sim-207](sim-answer-to-an-earlier-roll-call.md) | a hub takes the answer to one roll call for that to the next |
 | [simulator-closes-a-store-under-a-copy](simulator-closes-a-store-under-a-copy.md) | the simulator panics in about one seed of 500 |
 | [sounder-1](sounder-1-an-older-phone-is-never-superseded.md) | a phone that a later release has replaced was never superseded |
@@ -818,6 +862,7 @@ Some earlier bugs have some of those names too. Those that are open are in [the 
 | [strain-5](strain-5-a-restored-hub-crashes-on-its-own-timeout.md) | a restored hub crashes at every start once its own timeout is mined |
 | [strain-7](strain-7-drafts-cut-off-a-peer-with-many-channels.md) | a hub cut off a merchant with hundreds of channels in settlements |
 | [strain-8](strain-8-unfunded-channels-fill-the-memory.md) | unfunded channels kept a hub from finishing its start |
+| [street-3](street-3-what-a-payment-bought-is-not-in-the-history.md) | what a payment had bought was lost if the app missed the answer |
 | [stress-1](stress-1-strangers-that-do-not-read.md) | 300 strangers that do not read hold a hub at 8 GB |
 | [stress-2](stress-2-a-copy-is-too-old-on-arrival.md) | a machine that needs a large shard never catches up while the hub is busy |
 | [stress-3](stress-3-a-stall-leaves-every-member-out.md) | a stall of 3 s at the hub leaves every member out of a settlement for good |
@@ -854,6 +899,7 @@ Some earlier bugs have some of those names too. Those that are open are in [the 
 | [tapes-3](tapes-3-a-phone-with-two-hubs-gets-the-final-no.md) | a phone with two hubs gets the final `no_route` while the hub that it needs is offline |
 | [tapes-4](tapes-4-a-wallet-that-starts-without-its-vault-never-answers.md) | a wallet that starts without its vault never answers the repeat of a call that has succeeded |
 | [tapes-5](tapes-5-a-payment-to-an-offer-at-the-payers-own.md) | a payment to an offer at the payer's own hub falls back to that hub's trampoline, and costs nine times as much |
+| [tboth](tboth-an-old-device-replaced-claims.md) | an old device replaced its successor's claims at the tower |
 | [tclus-1](tclus-1-new-disks-lack-the-history.md) | replacing every disk in turn erased the history of forwards |
 | [tcluster](tcluster-keys-and-repairs.md) | keys after a fault, and repairs that wait for each other |
 | [thatcher-1](thatcher-1-a-key-from-before-the-proof-pays-twice.md) | a key that is retried before a restore is proved pays twice |
@@ -875,6 +921,7 @@ Some earlier bugs have some of those names too. Those that are open are in [the 
 | [tphone-2 to tphone-4](tphone-2-a-light-phone-that-starts-at-once.md) | what came with a light phone that starts at once |
 | [trails-1 to 8](trails-3-more-ways-to-lose-the-mark.md) | what the fixes of backups-1, replicas-4 and replicas-6 had missed |
 | [trefund-1](trefund-1-tiny-htlcs-dilute-a-shared-penalty.md) | a cheat diluted the shared penalty with tiny HTLCs |
+| [ttower](ttower-what-a-tester-found.md) | what a tester of the tower found |
 | [turner-1](turner-1-a-note-hides-a-second-restore.md) | a debt note hides the proof of a second restore |
 | [twallet-6](twallet-6-incomplete-payments-fill-the-orders.md) | incomplete payments kept a wallet from buying room |
 | [unlisted-11](unlisted-11-a-node-that-is-off-cannot-claim.md) | a node that is off neither claims nor punishes |
@@ -916,6 +963,10 @@ Some earlier bugs have some of those names too. Those that are open are in [the 
 | [upkeep-2](upkeep-2-a-reload-stops-every-payment-beyond-the-hub.md) | a reload stops every payment beyond the hub |
 | [upkeep-3](upkeep-3-a-queued-payout-passes-the-list.md) | a queued payout passes the list of addresses |
 | [upkeep-4](upkeep-4-a-sweep-passes-its-fee-limit.md) | a sweep pays far more than its fee limit |
+| [upkeep-6](upkeep-6-forwards-hides-the-payments-that-needed-room.md) | `forwards` hid a customer's payments that needed room |
+| [upkeep-7](upkeep-7-a-new-limit-forgets-what-was-spent.md) | a new limit forgot what the token had spent |
+| [upkeep-8](upkeep-8-a-second-rotation-ends-the-grace.md) | a second rotation ended the grace |
+| [upkeep-9](upkeep-9-the-reserve-alert-pages-a-hub-that-has-it.md) | the alert on the reserve paged a hub that had its reserve |
 | [usher-1, usher-2, usher-3](usher-1-payments-after-a-restore-from-the-seed.md) | payments after a restore from the seed, and one more rehearsal |
 | [vault-1](vault-1-a-failed-first-start-forgets-the-past.md) | a first start that fails makes a restored node begin at the tip |
 | [vault-2](vault-2-a-cluster-from-init-sweeps-nothing.md) | a cluster that is restored from its directories as `init` made them has every phone close, and sweeps none |
@@ -958,5 +1009,6 @@ Some earlier bugs have some of those names too. Those that are open are in [the 
 | [wiles-1](wiles-1-spendable-leaves-out-a-parking-bond.md) | `spendable_msat` shows more than the peer will take, after a burst and a rise in fees |
 | [wiles-2](wiles-2-a-parked-commitment-after-a-slow-rise.md) | a revoked, bloated commitment still robs the hub if fees rise after the payment |
 | [wiles-3](wiles-3-an-early-close-gives-a-false-reason.md) | the early close for a rise comes unannounced, for nothing, and with a false reason |
+| [wire-1](wire-1-a-crowd-pings-together.md) | a crowd that connected together pings together |
 | [witness-2](witness-2-a-second-copy-drops-relayed-letters.md) | an override that lost nothing dropped letters during a move |
 | [wright-1 to wright-4](wright-1-what-the-planner-still-gets-wrong.md) | what the planner of coins got wrong |
