@@ -56,3 +56,19 @@ func (l Log) Update(id ln.ShortID) *lnwire.ChannelUpdate {
 	}
 	return nil
 }
+
+// Forget drops the updates, from a position on, of the channels with one peer. It is for a node that has lost its record
+// of them. Its next update must still be dated after those that it has kept.
+func (l *Log) Forget(from int, peer ln.NodeID) {
+	shared := map[ln.ShortID]bool{}
+	for _, m := range *l {
+		if a, ok := m.(*lnwire.ChannelAnnouncement); ok && slices.Contains(a.Nodes[:], peer) {
+			shared[a.ShortID] = true
+		}
+	}
+	kept := slices.DeleteFunc((*l)[from:], func(m lnwire.Message) bool {
+		u, ok := m.(*lnwire.ChannelUpdate)
+		return ok && shared[u.ShortID]
+	})
+	*l = (*l)[:from+len(kept)]
+}

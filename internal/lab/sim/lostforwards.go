@@ -20,12 +20,12 @@ func (w *network) forgetForwards() {
 	w.sleep(3 * time.Second)
 
 	const unnoticed, span = 20 * time.Second, 40 * time.Second
-	earlier := w.cutOffShard(index, nil, unnoticed, span)
+	takeBack := w.cutOffShard(index, nil, unnoticed, span)
 	w.forward(far, near, accept)
 	w.sleep(unnoticed + time.Second)
 	w.endHold(settled)
 	w.sleep(span - unnoticed - time.Second)
-	w.takeBack(index, earlier)
+	takeBack()
 	w.count("forwards forgotten by one shard")
 	w.sleep(15 * time.Second)
 	w.endHold(held)

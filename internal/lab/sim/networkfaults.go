@@ -98,7 +98,7 @@ func (w *network) overrideShard() {
 			leaver = k.other.node
 			w.splitOff(leaver)
 		}
-		earlier := w.cutOffShard(index, leaver, min(span, 200*ms), span)
+		takeBack := w.cutOffShard(index, leaver, min(span, 200*ms), span)
 		earned := w.feesOf(index)
 		w.rewinding = true
 		w.after(span, func() {
@@ -110,14 +110,15 @@ func (w *network) overrideShard() {
 				w.count("sources taken back to before their handover")
 				w.lostFees += w.feesOf(index) - earned
 			}
-			w.takeBack(index, earlier)
+			takeBack()
 		})
 	}
 	w.onRelay(strike)
 }
 
-// cutOffShard keeps a shard from reaching its peers for a span, apart from any leaver, and returns its rows. It notices only after a while.
-func (w *network) cutOffShard(index group.Index, leaver *node, unnoticed, span time.Duration) rows {
+// cutOffShard keeps a shard from reaching its peers for a span, apart from any leaver. It notices only after a while.
+// The function that it returns takes the shard back to this moment.
+func (w *network) cutOffShard(index group.Index, leaver *node, unnoticed, span time.Duration) (takeBack func()) {
 	cut := where(w.peers(), func(n *node) bool { return n != w.payee && n != leaver && w.hub.shardOfPeer(n) == index })
 	for _, c := range slices.Clone(w.conns) {
 		for _, end := range c.ends {
@@ -130,7 +131,11 @@ func (w *network) cutOffShard(index group.Index, leaver *node, unnoticed, span t
 	for _, n := range cut {
 		n.offline = max(n.offline, w.now+span+ms)
 	}
-	return rowsOf(store.NewDraft(&w.hub.histories[index].state))
+	earlier, announced := rowsOf(store.NewDraft(&w.hub.histories[index].state)), len(w.hub.gossip)
+	return func() {
+		w.forgetUpdates(index, announced)
+		w.takeBack(index, earlier)
+	}
 }
 
 // feesOf adds up a shard's hourly totals.

@@ -6,6 +6,7 @@ import (
 
 	"harborlane.example/spliced/internal/base/ln"
 	"harborlane.example/spliced/internal/bolt/lnwire"
+	"harborlane.example/spliced/internal/contract/group"
 	"harborlane.example/spliced/internal/contract/op"
 	"harborlane.example/spliced/internal/network/named"
 )
@@ -28,6 +29,16 @@ func (n *node) nameRoutingPeers(table named.Peers) {
 func (n *node) checkGossip(messages ...lnwire.Message) {
 	if err := n.gossip.Add(n.ring.NodeID(), epoch.Add(n.now), messages...); err != nil && n.sound() {
 		n.fail("%v: %v", n, err)
+	}
+}
+
+// forgetUpdates excuses the hub from the updates that a shard has given out since the state to which it is taken back.
+// Their dates are lost with them, so its clock alone dates the next. See docs/known-issues.md.
+func (w *world) forgetUpdates(index group.Index, from int) {
+	for _, peer := range w.peers() {
+		if w.hub.shardOfPeer(peer) == index {
+			w.hub.gossip.Forget(from, peer.ring.NodeID())
+		}
 	}
 }
 
