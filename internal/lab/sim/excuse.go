@@ -61,7 +61,19 @@ func (l leg) payeeExcuse(preimageAt int32) excuse {
 // wasSmall reports whether an HTLC was dust, or its claim would have cost over half of it in some block of its life.
 func (l leg) wasSmall() bool {
 	dear := func(h int32) bool { return l.payee().node.priceAt(h).Fee(l.payer.claimWeight()) > l.amount.Sat()/2 }
-	return l.amount.Sat() < l.payer.proposal.DustLimit || countBlocks(l.payer.byHash[l.hash].height, l.deadline(), dear) > 0
+	return l.amount.Sat() < l.payer.proposal.DustLimit || countBlocks(l.payer.byHash[l.hash].orderedBy(l.deadline()), l.deadline(), dear) > 0
+}
+
+// orderedBy is the height of the payment's last order that was not after a block. A later one cannot have made an HTLC that ended there.
+func (p *payment) orderedBy(height int32) int32 {
+	if p.height > height {
+		for _, o := range slices.Backward(p.orders) {
+			if o.height <= height {
+				return o.height
+			}
+		}
+	}
+	return p.height
 }
 
 // plainExcuse looks at the HTLC's last 18 blocks, in which a close and a claim must be mined. A third may be lost.
