@@ -26,5 +26,5 @@ func TestOpenBugALostChannelUpdateIsReplaced(t *testing.T) {
 	require.Equal(t, op.ChannelOpen, r.hub.View().Status)
 	latest := r.announced()
 	require.NotEqual(t, lost.Policy, latest.Policy)
-	openbugs.Expect(t, "seeds-1", latest.Timestamp > lost.Timestamp, "a hub's channel_update replaces one of which it has lost the record", latest.Timestamp, lost.Timestamp)
+	openbugs.Expect(t, "seeds-11", latest.Timestamp > lost.Timestamp, "a hub's channel_update replaces one of which it has lost the record", latest.Timestamp, lost.Timestamp)
 }
