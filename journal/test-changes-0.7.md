@@ -67,3 +67,68 @@ Five changes were looser than they needed to be, and have been tightened. One of
 | `amendments/upkeep-13.patch` | Two scripts take 0.6.0 as their old release. | Yes. A cluster can no longer be shared with 0.5.0, and nothing else changes. The patch also covers the script of upkeep-12. |
 
 The other changed lines only follow new signatures, move a helper or add assertions. No file under `check` has changed.
+
+## A later reading, from ff0e17da on
+
+Another model that wrote none of the changes read the changed lines of the existing tests, the simulator and the scripts from ff0e17da to a15e8d9b, and `amendments/pledge-2.patch`. It ran only the tests of admission. Its own additions to those (01836bc3) have had no second reader.
+
+### One promise is weaker
+
+**An overloaded hub no longer always refuses quickly, and the manual no longer says so.** 0.6.0 promised to admit what it could finish promptly and to refuse the rest as `busy` (F7). That now holds only in a steep surge, or once the line is full. Otherwise an attempt waits in line, and a payer sees no answer for that time.
+This is a [chosen trade](the-cliff.md): just past capacity, payments that used to fail now succeed. But the old bound of 1.5 s on an admitted attempt was not wrong. It was given up for that range of loads.
+
+These are from the model of admission, with one or two seeds each. The load is a multiple of the model's nominal capacity, and a line carries about an eighth more than that.
+
+| Load | p99 of an attempt that succeeds, in a surge of 20 s | In one of 50 s | Is anybody refused? | Tested |
+| --- | --- | --- | --- | --- |
+| 1.3 | 3.8 s | 8.2 s | No | Yes, under 9.5 s |
+| 1.4 | 4.8 to 5.1 s | 9.0 to 11.7 s | In the long surge, where some are also abandoned | No |
+| 1.5 | 5.4 to 6.6 s | 3.0 to 5.3 s | Yes | No |
+| 1.6 and 1.7 | 1.3 to 3.2 s | 1.2 to 6.0 s | Yes | No |
+| 1.8 | 1.2 to 1.3 s | 1.2 s | Yes | Only from 2 up, under 1.5 s |
+
+So **the worst waits are between the loads that the surge tests play,** and 11.7 s is more than the manual's "up to about 8 s" suggests. The protocol's own limit on an unread HTLC rose from 5 s to 13 s.
+
+### Tightened
+
+| Test | Change | Is it as strict, and why |
+| --- | --- | --- |
+| `TestUnderCapacityNobodyAsks`, `TestAStallJustUnderCapacityCausesNoRefusal` | Their text did not change, but their meaning did. A limit used to make payers ask, and now it first makes a line, which neither test could see. | They are now. Each requires that no limit is ever set. With the limiter's patience cut to 1 s and 2 s, 11 of their 32 runs fail by the new assertion alone. |
+| `TestLastingWorkOfAnotherKindLowersTheLimit` | Its 1.5 s left out the wait in line, and nothing bounded that wait. | It is as strict as the line allows. Attempts from the 35th second on have the old bound again, and the whole run's p99 must be under 9.5 s. |
+| The two surge tests, at the load of 1.3 | Their comment said that the wait takes the place of refusals, and nothing checked that. | They now require that nobody is refused. They remain looser, as below. |
+
+### Still looser
+
+| Test | Change | Is it as strict, and why |
+| --- | --- | --- |
+| `TestASurgeKeepsTheMachineFullAndIsSoonOver` and `TestALongSurgeKeepsAdmittedPaymentsFastAndIsSoonOver`, at 1.3 only | An attempt may take 9.5 s, not 1.5 s. The 1.5 s now counts from the end of the line. | No, since the promise changed. In exchange nobody may be refused or abandoned. The loads of 2 and 4 keep the old bound. |
+| `TestLastingWorkOfAnotherKindLowersTheLimit`, before its 35th second | As above. | No. Payers are told to ask only 17 s after the machine slows. The figure that the old test held under 1.5 s is now 3.6 s. |
+| `TestAHubThatNeedsPayersToAskTellsEachPhoneOnce` | A full network brings on the notices, where lag did. | Its assertions on the notices are the same, and it adds that a short line sends none. But it no longer shows, on a real shard, that load alone leads to a notice. The model shows that. |
+| `TestThreadsFollowTheLoad` | It no longer requires that a light load's Steps use one thread. | The old test was wrong, since a slow host rightly takes a second. `TestATurnTakesTheThreadsThatItsCostRepays` asserts that rule exactly, at given costs. It does not show that a real Host measures a light load as light. The assertion on effects stays, and goes by a count. |
+| The simulator's `playCorners` | It may play up to 48 seeds, not 12, to reach its counts. | Its rules are as strict, since the first 12 seeds stay and any broken promise fails it. Its demand for coverage is looser: a corner could become four times rarer unnoticed. The old demand rested on luck. |
+| The simulator's overloaded hub | Half of the seeds with a fixed limit now have a line. | No rule changed, but asking is played in one run of eight, where it was one of four. |
+| marrow-5's expected failure | It became `TestLookalikesNeitherFillARestoredHubNorPushOutItsOwnClose`, which allows 29 commitments where it asked for 5. | It is as strict as the fix allows. **The old scene would still fail,** since a restored hub has five times a sound hub's room, on purpose. 25,000 outputs hold 27 lookalikes, so the bound is within two of exact, and the hub's own close must survive too. A hub from its seed has no bound, and an expected failure. |
+| dates-1's expected failure | It became a plain test whose request has `NoHistory`. | It is stricter for that request, since it demands `unknown` and has two controls. The API sets that field for every call with a key and no history, so the change is fair. **The old request, without the field, still reads `failed`.** That is what a call with no key gets, and it has no expected failure. A wallet from its seed has one. |
+
+### Rightly changed
+
+| Test | Change | Is it as strict, and why |
+| --- | --- | --- |
+| The simulator's `checkStaleLosses` | It waits for three more blocks before it reads the export. | Yes. The old check was wrong: the docs already said that these rows are written when the channel is `closed`, and it could read them sooner. The wait is for a fixed depth and not for the answer, and the comparison is the same. |
+| `amendments/pledge-2.patch` | An `unknown` payment has no change in the history. | Yes. The old rule required the double count that was pledge-2. It is still an equality, and no other rule changes. |
+| The lab's `connectWaits` | A peer's connection gets four waits, not one. | It is looser only in set-up, before the clock starts. Both callers run then, and only `peer_offline` is tried again. A hub that is slow to take its first connections no longer breaks a run off. |
+| `TestTheLimitIsLiftedOnAHostThatKeepsStalling` | It requires that a limit was set, not that payers asked. | Yes. It now also requires that the limit is gone, which is its subject. |
+| `TestARestoredWalletDoubtsForAsLongAsItsCloseCanBeMined` | It mines three blocks, not one. | Yes. Ending the doubt on one answer was hops-8. |
+| The expected failures of joiner-3, plumb-3, trefund-1, and reserve-2 on an empty wallet | They became plain tests. | Yes. Each requires what it used to expect, and all but trefund-1's add cases. The rest of reserve-2 has a new expected failure. |
+| `TestCopiesPushOutNoNewerForward` | A low disk may copy a little. | Yes. Copying nothing was ballot-6. The growth is bounded, and nothing may be deleted. |
+| `TestASuccessActionIsMadeSafe` | A foreign link becomes text, and an action that cannot be shown is refused. | Yes. Paying for such an action was bolts-16. Values are still compared whole, and a foreign link is still no `URL`. |
+| `TestBalanceKeepsPendingApart` | A closing channel's HTLCs count as in flight. | Yes. That follows the fix of the total, and the totals are still compared whole. |
+| `TestQueuedPushesOfAChannelThatClosesComeByNewChannels` | The phone closes beneath its own new refusal. | Yes. A phone of 0.6.0 still does so, and the hub's assertions stay. |
+| `TestCallersWaitInABoundedLineAndNotInTheKernel` | It counts with `held`. | Yes. The count is the same, and it adds that `Sockets` leaves the line out. |
+| `TestOnlyASignatureIsAskedAfterEarlyAndOnlyOnce` | Its idle time is doubled. | Yes. Jitter now shortens an idle wait, which the test needs only to tell from an early one. Its assertions stay. |
+| The store's two tests of squashing, and its calls of `Squash` | They went with squashing. | Yes. `TestAGroupHoldsOnlyTheLastWrites` bounds the memory at 16 values for 10 keys, where it was 11, but with no call to squash. Pins and snapshots have more tests than before. |
+| The mesh's `losing` | It feeds losses one reading at a time, and one way. | Yes. The verdicts are the same. One burst is now no loss on purpose, and has its own test. |
+| The lab's measure of convergence | It also follows links that were lost. | It is stricter, and such a link excuses no payment. |
+| `sounder-4.py`, `warder-3.py` | The first fills the wallet again if a pass has made room. The second's control writes `founders` only if `init` has not. | Yes. Neither verdict changes. |
+
+The other changed lines follow new signatures, add cases, or spoil memory that is reused. No existing workload has changed. The lab's peers now keep their collections and checkpoints out of the peak, which is no assertion but helps any hub, so speeds compare only between runs with the same peers.
