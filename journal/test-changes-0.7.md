@@ -132,3 +132,12 @@ So **the worst waits are between the loads that the surge tests play,** and 11.7
 | `sounder-4.py`, `warder-3.py` | The first fills the wallet again if a pass has made room. The second's control writes `founders` only if `init` has not. | Yes. Neither verdict changes. |
 
 The other changed lines follow new signatures, add cases, or spoil memory that is reused. No existing workload has changed. The lab's peers now keep their collections and checkpoints out of the peak, which is no assertion but helps any hub, so speeds compare only between runs with the same peers.
+
+### Two later excuses in the simulator
+
+These came after a15e8d9b. They were read, and not run.
+
+| Check | Change | Is it as strict, and why |
+| --- | --- | --- |
+| `forgetUpdates`, in the check of the hub's own gossip | When a shard is taken back, the check forgets the updates that it gave out in the lost span. | **No. It excuses a real fault of the node, which is not fixed:** [seeds-11](bugs/seeds-11-a-lost-channel-update.md), found by CI. The old check was right that the network would drop the update. The excuse matches the one that a node with lost writes already had, and covers only that shard and that span. The fault is as old as 0.6.0, and has an expected failure. The excuse must go when it is fixed. |
+| `wasSmall` | If a payment was repeated after its HTLC's deadline, the blocks count from the last order before that. | Yes, for what it was meant to judge. The old check looked at no blocks at all in that case, and so denied a stated limit. The amount is still capped, a claim must still have cost over half in one of those blocks, and no other payment is affected. |
