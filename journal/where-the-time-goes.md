@@ -81,3 +81,5 @@ Each machine wrote 18 to 34 MB a second. Run B's profile divides its 590 us thus
 
 So each machine needs less to do, and work must move off a full one. In order: send stray leads home, keep collections and checkpoints out of a rush or apart, move leads by the queue, and then cut the 139 and the 118 us.
 Checkpoints are new on that list. At half the size they met only 3% of the slowest payments. Here they last so long that part of the 86% is coincidence, as run A's 38% of typical payments shows, but run D's 2% against 86% is not explained that way.
+
+The same question is asked again after each large change, with the highest load that passes.
