@@ -9,3 +9,32 @@ One host cannot carry a million channels at their load, and it has no network be
 2. What does `million.toml` miss on five machines? That takes eighteen for the peers.
 
 Both are asked once before the changes for speed, so that what they show can still be mended, and once after them.
+
+## The answer
+
+**The hub did not collapse in either run, but the workload still fails.** Nothing here proves that the first collapse was that loop, since 0.6.0 was not run again on the same machines.
+The hub's own sign of a full network did appear at the moment when it used to collapse, and it then held no needless election.
+
+All machines were virtual, of 8 cores with IFMA, and their traffic went through tunnels. The two runs had different ones.
+
+| `million-zones.toml --load 0.4` | 0.6.0's forerunner | 25943562 | 1f9a42eb |
+| --- | --- | --- | --- |
+| Failed, of 1,529,936 | 275,041 | About 17,000, from the progress lines | 1,387 |
+| Every shard answered after the zone, and after the further machine | 5.1 and 3.6 s | Over 7 s, and about 1 s to elect | 1.3 and 2.2 s |
+| Payments a second after the second fault | It collapsed | 2,200 at the least, for 8 s | 6,270 over the window |
+| The drain | Never ended | One payment never ended | 39 s |
+| Books | None wrong | **Not audited** | Exact |
+| Clear p99 | 2,603 ms | | 1,887 ms |
+| Withheld by the hosts | | 0.1 to 1.5 cores of a survivor | 1.1 of the slowest machine, and 4.8 of the slowest host of peers |
+
+**The first run found two faults in our own defence.** One machine of the zone had lost a burst of packets within the last 10 s, so three survivors took its silence for a full network, and waited 7 s.
+After the further fault the door let in 200 peers a second, where 700 is usual. Waiting phones then used up the survivors' 53,544 descriptors. [Both rules were changed](a-full-network.md) before the second run.
+
+That run's audit was lost because we gave the lead 16 GB, and it was killed. It needs 32. So the payment that never ended is not explained.
+
+In the second run half of the slow payments passed through one host of the peers, whose workers stalled for 718 s in all. That is the likely cause of the 57 s to converge and of the failures, but it is not shown.
+
+## The set-ups that broke off
+
+The first start broke off as [two earlier ones](a-million-through-a-failure.md#the-set-ups-that-broke-off) had, when one peer had no connection within 15 s. A build that logged every dial then had 136 such peers, all in one process.
+Its host had up to 5.9 of its 8 cores withheld. A dial began 3.6 s after it was asked for, and handshakes timed out before their first act was written. No other host had one. So the cause is a starved host of the lab's, and set-up now waits a minute.
