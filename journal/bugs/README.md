@@ -764,6 +764,9 @@ Some earlier bugs have some of those names too. Those that are open are in [the 
 | [seed-hub-2](seed-hub-2-a-lost-timeout-takes-a-collected-forward.md) | a lost state's timeout takes back a forward that the restored hub has collected |
 | [seed-retry-1](seed-retry-1-a-paid-invoice-read-failed.md) | after a restore from the seed, a paid invoice read `failed` |
 | [seed-retry-2](seed-retry-2-a-clock-step-hid-a-loss.md) | a clock that stepped back hid a close's loss from the export |
+| [seeds-11](seeds-11-a-lost-channel-update.md) | a hub does not replace a channel_update that it has lost |
+| [seeds-10902126](seeds-10902126-a-close-is-judged-when-it-is-stored.md) | the simulator judges a close when it is stored |
+| [seeds-10902077](seeds-10902077-a-late-repeat-hid-an-excuse.md) | a late repeat hid the excuse for a small HTLC |
 | [seeds-11](seeds-11-a-phone-with-a-utxo-closes-early.md) | a phone that has a UTXO closes early, as if it had none |
 | [seeds-138279766](seeds-138279766-reorgs-doubled-a-penalty.md) | each reorg doubled the fee of a penalty on an HTLC |
 | [seeds-138280000](seeds-138280000-a-phone-crashes-as-two-channels-close.md) | a phone crashes when one channel freezes while another closes |
