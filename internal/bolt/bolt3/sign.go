@@ -132,12 +132,16 @@ func (t *Template) QueueVerify(b *curve.Batch, fundings []Funding, sigs []Sigs) 
 			b.VerifyDerived(t.keys.OtherHTLC, t.otherHTLCBase, t.otherHTLCTweak, digests[n], sigs[i].HTLCs[n], &t.valid[i*each+1+n])
 		}
 	}
+	t.verifying = b.Ticket()
 	t.releaseLists()
 	return nil
 }
 
-// Verdict must be given the fundings that QueueVerify was. Before the wait it finds every signature invalid.
+// Verdict must be given the fundings that QueueVerify was. It panics if the curve has yet to check them.
 func (t *Template) Verdict(fundings []Funding) error {
+	if t.verifying.Pending() {
+		panic("a verdict on signatures is asked for before the curve has checked them")
+	}
 	each := 1 + t.htlcSigs
 	for i, ok := range t.valid {
 		switch {

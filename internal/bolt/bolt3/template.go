@@ -93,6 +93,8 @@ type Template struct {
 	*lists
 	// valid is working memory, which Derive keeps.
 	valid []bool
+	// verifying is for the operations that fill it in.
+	verifying curve.Ticket
 }
 
 // lists is the part of a Template that grows with the HTLCs.

@@ -67,6 +67,7 @@ type batchState struct {
 	pauser  func()  // may be nil
 	running *worker // the coroutine that has control; nil outside Each
 	waits   uint32
+	runs    uint64 // how many queues have been run
 }
 
 // NewBatch returns an empty batch.
@@ -170,6 +171,23 @@ func (b *Batch) Valid(p Point, ok *bool) {
 // Pending reports whether any operation has yet to run.
 func (b *Batch) Pending() bool { return b.queue != nil }
 
+// Ticket stands for the operations that were queued when it was taken. The zero Ticket stands for none.
+type Ticket struct {
+	batch *batchState
+	run   uint64
+}
+
+// Ticket returns one for all that is queued.
+func (b *Batch) Ticket() Ticket {
+	if !b.Pending() {
+		return Ticket{}
+	}
+	return Ticket{b.batchState, b.runs}
+}
+
+// Pending reports whether its operations have yet to write their outputs.
+func (t Ticket) Pending() bool { return t.batch != nil && t.batch.runs == t.run }
+
 // Waits changes with each Wait, during which other work has had the processor's cache.
 func (b *Batch) Waits() uint32 { return b.waits }
 
@@ -181,6 +199,10 @@ func (b *Batch) Wait() {
 		b.running.park()
 		return
 	}
+	b.run()
+}
+
+func (b *batchState) run() {
 	q := b.queue
 	if q == nil {
 		return
@@ -193,6 +215,7 @@ func (b *Batch) Wait() {
 	for i := range q.jobs {
 		q.jobs[i].deliver(q.outs[i])
 	}
+	b.runs++
 	q.release()
 }
 

@@ -52,6 +52,7 @@ func (b *Batch) EachResuming(n int, task func(i int), resuming func(tasks []int)
 	defer func() {
 		for _, w := range list.workers {
 			if w != nil {
+				b.run() // A task that unwinds may free the memory that its operations write to.
 				b.running = w
 				w.stop()
 			}

@@ -110,6 +110,23 @@ func TestPanicReachesCallerWithTaskStack(t *testing.T) {
 	b.Each(3, func(i int) { roundTrip(t, b, i) })
 }
 
+func TestNothingIsWrittenForATaskAfterAPanicHasUnwoundIt(t *testing.T) {
+	b := NewBatch()
+	pending := true
+	require.Panics(t, func() {
+		b.Each(2, func(i int) {
+			if i == 1 {
+				explode()
+			}
+			b.Valid(Point{}, new(bool))
+			ticket := b.Ticket()
+			defer func() { pending = ticket.Pending() }()
+			b.Wait()
+		})
+	})
+	require.False(t, pending)
+}
+
 func TestGoexitReachesCaller(t *testing.T) {
 	returned := make(chan bool)
 	go func() {

@@ -81,13 +81,16 @@ func newIntake() intake {
 	return intake{quota: mostQuota}
 }
 
-// add queues a peer that had nothing unread, or that a Step has read only in part.
+// add queues a peer that had nothing unread, or that a Step has read only in part. A peer has one place at most, even
+// across links, because a second reading in one Step would end a check that the curve has yet to make.
 func (q *intake) add(r *remote, now time.Time) {
-	switch {
-	case r.payer.waiting != nil: // The admitter queues it again.
-	case r.resting(now):
+	if r.queued || r.payer.waiting != nil { // The admitter queues again a peer that waits for it.
+		return
+	}
+	r.queued = true
+	if r.resting(now) {
 		q.resting = append(q.resting, r)
-	default:
+	} else {
 		q.waiting = append(q.waiting, arrival{peer: r, at: now})
 	}
 }
@@ -114,6 +117,11 @@ func (q *intake) take(now time.Time) []arrival {
 		q.pick(q.quota-q.quota/fairShare, arrival.urgent)
 	}
 	q.pick(max(q.quota, q.spent+1), func(arrival) bool { return true })
+	for _, a := range q.taken {
+		if a.peer != nil {
+			a.peer.queued = false
+		}
+	}
 	return q.taken
 }
 

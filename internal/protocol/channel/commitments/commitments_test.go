@@ -167,9 +167,11 @@ func TestACommitmentIsTakenOnlyOnceTheCurveHasCheckedIt(t *testing.T) {
 	list := a.signed(a.SignNext)
 	require.NoError(t, b.Check(list))
 	require.Panics(t, func() { b.Save(new(Writer), records{}, nil) })
-	require.ErrorContains(t, b.Accept(), "invalid")
+	require.Panics(t, func() { _ = b.Accept() })
+	require.Panics(t, func() { _ = b.Check(list) })
+	require.True(t, b.Checking(), "the draft is kept")
 	require.Zero(t, b.LocalNumber())
 
 	b.host.Curve().Wait()
-	require.NoError(t, b.checkAndAccept(list))
+	require.NoError(t, b.Accept())
 }

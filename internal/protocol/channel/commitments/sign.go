@@ -60,6 +60,9 @@ func (s *State) SignLatest(place Place) {
 // Signatures for others crossed a lock, a death or an abort, and are ignored. Unless it returns an error, the curve's
 // Wait and then Accept must follow, and nothing else may be done with the State in between.
 func (s *State) Check(offered []Signatures) (err error) {
+	if s.Checking() {
+		panic(errors.New("a commitment is checked before the last one is taken"))
+	}
 	d := s.draft(func(f *Funding) bool { return f == s.funding || f.Got && !f.waived })
 	if err = s.queueCheck(d, offered); err != nil {
 		d.release()
@@ -97,14 +100,15 @@ func (s *State) Checking() bool { return s.checking != nil }
 // Accept takes the commitment that Check was given, if all its signatures are valid. The peer is then owed our Revocation.
 func (s *State) Accept() error {
 	d := s.checking
+	verdict := d.template.Verdict(d.on) // If this panics, the curve still points into d, which must not be released.
 	s.checking = nil
 	defer d.release()
 	next := d.next
 	if next != (commitment{number: s.held.number + 1, cut: s.nextHeld()}) {
 		panic(errors.New("a channel has moved on while its signatures were checked"))
 	}
-	if err := d.template.Verdict(d.on); err != nil {
-		return fmt.Errorf("commitment %d: %w", next.number, err)
+	if verdict != nil {
+		return fmt.Errorf("commitment %d: %w", next.number, verdict)
 	}
 	s.held, s.local = next, points{current: s.local.next, next: d.point}
 	s.terms.announce(next.number + 1)
