@@ -280,6 +280,7 @@ Some earlier bugs have some of those names too. Those that are open are in [the 
 | [flakes-22](flakes-22-four-tests-that-a-moment-could-fail.md) | four tests that a moment's delay could fail |
 | [flakes-23](flakes-23-a-prefetch-races-with-a-tap.md) | a prefetch races with a tap that writes |
 | [flakes-24](flakes-24-a-slow-host-takes-a-second-thread.md) | a slow host takes a second thread |
+| [flakes-25](flakes-25-an-assertion-reads-running-sessions.md) | an assertion reads running sessions |
 | [flakes-3](flakes-3-core-lightning-is-not-dialled-again.md) | tests with Core Lightning wait for a link that nobody dials again |
 | [flakes-4](flakes-4-an-election-discards-a-long-record.md) | an election discards a record that is still on its way |
 | [flakes-5](flakes-5-a-dead-candidate-shows-as-signed.md) | a candidate that is no longer pending still shows as signed |
@@ -897,6 +898,7 @@ Some earlier bugs have some of those names too. Those that are open are in [the 
 | [tally-3](tally-3-a-cluster-never-finds-a-younger-channel.md) | after an override or a restore, a cluster never sweeps a channel that is younger than its records |
 | [tally-3](tally-3-an-upgraded-phone-distrusts-its-bought-channel.md) | a phone that was upgraded while its bought channel was unconfirmed refused ordinary payments |
 | [tanner-3](tanner-3-holes-in-the-guard-against-repeats.md) | a restored hub pays a retried withdrawal twice if the first is in an unread block |
+| [taint-1](taint-1-a-peer-is-read-twice-and-its-good-signature-is-refused.md) | a peer is read twice, and its good signature is refused |
 | [tapes-1](tapes-1-one-dead-node-in-the-network-makes-offers-unpayable.md) | one dead node in the network makes offers unpayable, while invoices go round it |
 | [tapes-2](tapes-2-a-phones-first-htlc-for-any-offer-beyond-its.md) | a phone's first HTLC for any offer beyond its hub is always refused, so the payment does not go on if the app closes |
 | [tapes-3](tapes-3-a-phone-with-two-hubs-gets-the-final-no.md) | a phone with two hubs gets the final `no_route` while the hub that it needs is offline |

@@ -54,7 +54,9 @@ func TestABurstOutlastsSmallerBacklogsThatAreOld(t *testing.T) {
 	}
 	reader := link(9)
 	b.note(reader, 500)
-	require.Contains(t, b.links, reader)
+	// Contains would compare the fields of sessions that are running.
+	_, kept := b.links[reader]
+	require.True(t, kept)
 	require.Equal(t, 700, b.sum)
 }
 
