@@ -141,3 +141,10 @@ These came after a15e8d9b. They were read, and not run.
 | --- | --- | --- |
 | `forgetUpdates`, in the check of the hub's own gossip | When a shard is taken back, the check forgets the updates that it gave out in the lost span. | **No. It excuses a real fault of the node, which is not fixed:** [seeds-11](bugs/seeds-11-a-lost-channel-update.md), found by CI. The old check was right that the network would drop the update. The excuse matches the one that a node with lost writes already had, and covers only that shard and that span. The fault is as old as 0.6.0, and has an expected failure. The excuse must go when it is fixed. |
 | `wasSmall` | If a payment was repeated after its HTLC's deadline, the blocks count from the last order before that. | Yes, for what it was meant to judge. The old check looked at no blocks at all in that case, and so denied a stated limit. The amount is still capped, a claim must still have cost over half in one of those blocks, and no other payment is affected. |
+
+### Two last changes
+
+| Test | Change | Is it as strict, and why |
+| --- | --- | --- |
+| `TestACommitmentIsTakenOnlyOnceTheCurveHasCheckedIt` | An early `Accept` must panic and keep its draft, where it had to answer "invalid". | Yes, by a reader who did not write it. That answer was the bug, and the test still requires that nothing is taken early. |
+| `TestABurstOutlastsSmallerBacklogsThatAreOld` | It looks a session up by its pointer. | It requires the same key. Only its author has read this one. |

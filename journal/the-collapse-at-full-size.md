@@ -38,3 +38,21 @@ In the second run half of the slow payments passed through one host of the peers
 
 The first start broke off as [two earlier ones](a-million-through-a-failure.md#the-set-ups-that-broke-off) had, when one peer had no connection within 15 s. A build that logged every dial then had 136 such peers, all in one process.
 Its host had up to 5.9 of its 8 cores withheld. A dial began 3.6 s after it was asked for, and handshakes timed out before their first act was written. No other host had one. So the cause is a starved host of the lab's, and set-up now waits a minute.
+
+## `million.toml` is worse than before
+
+It ran once, at 1f9a42eb, on five machines and eighteen hosts of peers. There was no time to run it before the changes too. **404,147 of its 3,601,623 payments failed, and the drain did not end in its 60 s.** No balance was wrong,
+but 12,311 channels could be checked only to within what was under way on them. [The earlier runs](a-million-through-a-failure.md#the-runs) on eighteen hosts failed none.
+
+| From the power cut | What happened |
+| --- | --- |
+| 1.4 s | Every shard had answered. The payments that the cut hit had a p99 of 3.0 s |
+| About 10 s | Machine 0, whose host withheld 4 of its 8 cores throughout, judged itself slow and handed 8 leads to the other three |
+| About 20 s | Those three had used up their 17,848 connections each, and refused peers. Their hosts withheld 0.1 to 3.3 cores |
+| 40 s | The dead machine returned, and began to copy its groups. It was given its first leads about 50 s later |
+| 40 to 150 s | Phones that waited for payments stayed online, so the crowd grew from 51,000 to 79,000. They were refused 9.6 million times as `peer_offline` |
+| About 150 s | The lab took the peers away, so the run does not show whether the hub would have recovered by itself |
+
+So a power cut and a starved machine left three of five for a load that needs four. That is two faults where the workload asks for one, and the rule for a slow machine is older than this round.
+But the hub made it worse: **a slow machine gives its leads to machines that have no descriptors for their peers,** and a machine that returns takes none until it has copied every group.
+We have not ruled out that the shorter `retry_after` or the line of unread payments adds to it. The next step is the same scene on one host, with few descriptors, against 0.6.0.

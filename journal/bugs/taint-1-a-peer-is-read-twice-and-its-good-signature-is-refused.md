@@ -14,3 +14,5 @@
 **Tests.** `TestAPeerThatReconnectsWhileItsInputWaitsHasItsSignatureTaken` got the refusal without the fix. `TestACommitmentIsTakenOnlyOnceTheCurveHasCheckedIt` used to expect the wrong verdict from an early `Accept`, and now expects the panic. `TestNothingIsWrittenForATaskAfterAPanicHasUnwoundIt` covers the unwinding. The finder's script is `scripts/taint-1.py`.
 
 **Cost.** A flag for each peer and a comparison for each check, which were not measured. A peer that reconnects keeps its earlier place in the intake.
+
+**What is left.** A task that itself panics between queueing its work and its `Wait`, in `Revoke` or `AcceptFirst`, still releases its draft early. That was found by reading, and no such panic is known.
