@@ -9,9 +9,9 @@ One file for each bug: who found it, how it showed, its cause, the fix and its t
 | --- | --- | --- | --- |
 | 1, with a script | All 46 | roll-1, oath-1 and grit-2 have a rest in what 0.6.0 left behind | |
 | 1, from earlier releases | roll-3 to roll-7, roll-9, roll-11, queue-1 | stale-3, draper-6, known-4, the claims of a shard with no leader, rollback-1, unlisted-11, logs-1, open-restore, reserve-2, joiner-2, dates-1, seeds-138280356, batch-1, joiner-3 | |
-| 2 to 4 | arrival-2, arrival-3, arrival-4, arrival-5, arrival-7, arrival-8, arrival-9, ballot-2, ballot-3, ballot-4, ballot-5, ballot-6, bolts-2, bolts-3, bolts-6, bolts-7, bolts-12, bolts-13, bolts-16, brink-2, brink-3, brink-4, brink-5, brink-6, brink-7, grit-8, grit-9, grit-10, hops-5, latch-1, latch-2, latch-3, latch-4, latch-6, latch-7, latch-8, latch-9, oath-8, oath-10, pledge-1, pledge-2, pledge-3, pledge-4, pledge-5, report-7, roll-12, roll-15, sealed-3, sealed-4, sealed-5, sealed-8, sealed-9, sealed-12, sealed-13, seam-3, seam-5, seam-6, seam-7, seam-8, sentry-5, sentry-6, sentry-10, sentry-11, street-3, upkeep-2, upkeep-6, upkeep-7, upkeep-8, upkeep-9 | brink-1, pledge-6, roll-8, roll-16, trefund-1 | All others |
+| 2 to 4 | arrival-2, arrival-3, arrival-4, arrival-5, arrival-7, arrival-8, arrival-9, ballot-2, ballot-3, ballot-4, ballot-5, ballot-6, bolts-2, bolts-3, bolts-6, bolts-7, bolts-12, bolts-13, bolts-16, brink-2, brink-4, brink-5, brink-6, brink-7, grit-8, grit-9, grit-10, hops-5, latch-1, latch-2, latch-3, latch-4, latch-6, latch-7, latch-8, latch-9, oath-8, oath-10, pledge-1, pledge-2, pledge-3, pledge-4, pledge-5, report-7, roll-12, roll-15, sealed-3, sealed-4, sealed-5, sealed-8, sealed-9, sealed-12, sealed-13, seam-3, seam-5, seam-6, seam-7, seam-8, sentry-5, sentry-6, sentry-10, sentry-11, street-3, upkeep-2, upkeep-6, upkeep-7, upkeep-8, upkeep-9 | brink-1, brink-3, pledge-6, roll-8, roll-16, trefund-1 | All others |
 
-Of those fixed, arrival-2, arrival-3, arrival-4, arrival-7, arrival-8, brink-3, report-7 and sentry-10 each leave a smaller case, which [the known issues](../../docs/known-issues.md) state. The script of brink-3 has not been run with its fix.
+Of those fixed, arrival-2, arrival-3, arrival-4, arrival-7, arrival-8, report-7 and sentry-10 each leave a smaller case, which [the known issues](../../docs/known-issues.md) state.
 
 The models that tested 0.6.0 again named their finds marrow, tapes and warder. Those that tested the fixes named theirs assay, sounder, plumb and reel. This table has the finds that are open or were fixed last. Each other one's file gives its state.
 

@@ -1,6 +1,6 @@
 # brink-3: payers are sent away for longer than an overload lasts
 
-**Fixed.** Found in 0.6.0 by the model that tested the hub at its limits, on the real programs.
+**Open. Its four known causes are mended, but its script still fails.** Found in 0.6.0 by the model that tested the hub at its limits, on the real programs.
 
 **How it showed.** After a power cut, refused payers were told to wait up to 20 s by a hub that had room again 4 s later. Up to 16,823 of 189,000 payments failed. Machines also took themselves for full, and moved shards in mid-storm.
 
@@ -15,6 +15,9 @@
 Only links that a shard has vouched for make a machine full. [The cliff](../the-cliff.md#after-an-outage) has the design.
 
 **Test.** `TestNobodyIsSentAwayForLongInAStormOfReconnections`, `TestAnOldPaymentIsNotSentAwayForLongerThanTheOverloadHasLasted` and `TestCallersWaitInABoundedLineAndNotInTheKernel`.
-In the script's workload with 8,500 peers at 890 payments a second, three machines on one core and payers without the change, 1,689 of 53,210 payments failed before, in one run, and 0 and 7 in two runs after. The script itself needs twelve cores, and was not run with the fix.
+In the script's workload with 8,500 peers at 890 payments a second, three machines on one core and payers without the change, 1,689 of 53,210 payments failed before, in one run, and 0 and 7 in two runs after.
+
+**The script** then ran twice, on twelve cores of a host that was also running the project's tests. 9,242 payments failed with IFMA, and 37,135 with AVX2. In the first run no lead moved, so that half holds.
+All 50,000 peers were linked 7 s after the hub was back, but it paid next to nothing for 5 s more, and three machines refused peers. The script asks for quiet cores, and neither 0.6.0 nor the control was run beside it, so we cannot say whether it is better or worse.
 
 **What it cost.** A refused payer asks about every 3 s in a storm, where it soon asked every 20 s. A payer of 0.6.0 that gets no answer still waits as long as its payment is old, so the slowest in that run took 29.8 s.
