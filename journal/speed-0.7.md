@@ -43,6 +43,16 @@ These ran on 036de8b4 alone. 0.6.0 was not run beside them.
 | `short-machine.toml --load 1.55` | None failed. With no fault excused the p99 was 2.10, 1.16 and 1.00 s | Under 1.5 s: met in two of three |
 | `past-capacity.toml --load 2.2` | 18,590 a second were offered and carried, at 334 us, with a p99 of 0.87 to 0.96 s | **Not shown.** We had guessed a capacity of 17,700, so these were not past it |
 
+One more run offered 25,343 a second (`--load 3`), on 3bc8c549 and a Zen 5 host that withheld 264 s. That is perhaps a third past capacity. **The cliff is still there:** the goodput fell to 11,908, and 36% of the payments failed.
+The peers' workers stalled for 66 s in all, and the hub's peak was 9.2 GB.
+
+## Full onions, above dust
+
+This is one pair of `rush.toml --load 1.1 --full-onions --above-dust`, on that Zen 5 host. 0.6.0 took 607 us and failed with a p99 of 1.69 s. 3bc8c549 took 562 us and passed with 0.79 s.
+So the CPU fell by 7% at the same load. The highest loads were not searched for.
+
+`restart-storm.toml`, `slow-disk.toml` and `pockets.toml` each passed once there. They converged in 12.3, 34.3 and 11.5 s, where 0.6.0's records on other hosts have 13.6 and 32.7 s for the first two.
+
 ## What stands in the way
 
 At 1.95 a payment of the rush costs 352 us, which is 2.3 times the floor of 150, and each machine uses 1.9 to 2.0 of its 2 cores. A load of 2.4 needs about 290 us.

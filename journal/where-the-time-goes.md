@@ -82,4 +82,32 @@ Each machine wrote 18 to 34 MB a second. Run B's profile divides its 590 us thus
 So each machine needs less to do, and work must move off a full one. In order: send stray leads home, keep collections and checkpoints out of a rush or apart, move leads by the queue, and then cut the 139 and the 118 us.
 Checkpoints are new on that list. At half the size they met only 3% of the slowest payments. Here they last so long that part of the 86% is coincidence, as run A's 38% of typical payments shows, but run D's 2% against 86% is not explained that way.
 
-The same question is asked again after each large change, with the highest load that passes.
+## After the changes of 0.7.0
+
+**The machines are still busy, and the slowest payments still meet a collection, though each machine now has only one or two in the peak.** Checkpoints and stray leads are gone from the tail.
+
+This is 3bc8c549 on `splicelab bench rush.toml --hub-cores 6 --load 1.9 --phases`, at full size with AVX2, on one virtual Zen 5 host that withheld 39 s. No payment failed and the books were exact, but the p99 was 1,054 ms, so it failed.
+It is `rush.toml` because the host spoiled one such run of `harbor.toml`, and we deleted the directory of another by mistake.
+
+| | Limit | This run | Ratio |
+| --- | --- | --- | --- |
+| CPU for a payment, counted as above | 150 us | 357 us | 2.4 |
+| The typical payment | 176 ms of network | 453 ms | 2.6 |
+
+| ms, over 50,416 payments of the peak | Typical | Slowest 1% |
+| --- | --- | --- |
+| The network to the peers | 176 | 245 |
+| Admission and retries | 16 | 90 |
+| Unread, or waiting for a turn at the hub | 71 | **193** |
+| Mail between shards, waiting likewise | 32 | **125** |
+| Computing: the Step that holds the payment | 34 | 61 |
+| The gates: replication and flushes, and then the write | 66 | 75 |
+| A round under way, or lingering | 14 | **370** |
+| The peers | 44 | 54 |
+| **All** | **453** | **1,214** |
+| Of that, on machines 0, 1 and 2 | 73, 82, 62 | 310, 364, 139 |
+| Met a collection, or the 0.5 s after one | 2% | **71%** |
+| Met a checkpoint | 1% | 4% |
+
+In the peak each machine spent 73 to 75% of its cores computing, 20 to 21% in the kernel, none waiting for the disk, and 4.5% idle. Its host withheld 0.2%.
+So a collection still makes a queue on a machine that has a twentieth to spare. Less garbage would put the last ones off, and [the rest is spread thin](speed-0.7.md#what-stands-in-the-way).
