@@ -4,6 +4,14 @@
 
 All runs are at full size, with three machines on 6 cores and AVX2, fresh seeds and exact books. Both hubs had the new peers. The hosts were virtual Zen 3 of 32 cores, unless a section says otherwise. *Withheld* is how long the 32 cores waited for their host.
 
+| Aim | Result |
+| --- | --- |
+| 1.5 times the load, and at least 1.25 | The first is missed. The second is met, at 1.25 to 1.33 |
+| At most 1.5 times the memory | Met, at 1.25, and 1.43 in the failed run |
+| One machine loses 30% of its CPU | No payment failed, and the p99 was met in two runs of three |
+| 5% past capacity for a minute | Not shown at full size |
+| Full onions above dust | 7% less CPU, in one pair |
+
 ## The number
 
 These alternated, in this order. A hub that failed its first run went down a tenth for the other two. So 0.6.0 has one run at 1.6, which it also [missed at its release](final-figures-0.6.md), and no load above 2.0 was tried.
@@ -43,8 +51,9 @@ These ran on 036de8b4 alone. 0.6.0 was not run beside them.
 | `short-machine.toml --load 1.55` | None failed. With no fault excused the p99 was 2.10, 1.16 and 1.00 s | Under 1.5 s: met in two of three |
 | `past-capacity.toml --load 2.2` | 18,590 a second were offered and carried, at 334 us, with a p99 of 0.87 to 0.96 s | **Not shown.** We had guessed a capacity of 17,700, so these were not past it |
 
-One more run offered 25,343 a second (`--load 3`), on 3bc8c549 and a Zen 5 host that withheld 264 s. That is perhaps a third past capacity. **The cliff is still there:** the goodput fell to 11,908, and 36% of the payments failed.
+One more run offered 25,343 a second (`--load 3`), on 3bc8c549 and a Zen 5 host that withheld 264 s. **The cliff is still there:** the goodput fell to 11,908, and 36% of the payments failed.
 The peers' workers stalled for 66 s in all, and the hub's peak was 9.2 GB.
+The same host then carried 20,984 a second of 21,112 (`--load 2.5`), with no failure or `busy`, and a p99 of 1.5 s. So its capacity is about that, and the run above was a fifth past it. No run fell at 5%.
 
 ## Full onions, above dust
 
