@@ -117,6 +117,8 @@ const (
 const (
 	// JoinedPushes is the peer feature of that name, and the further payments in a push's request and candidates.
 	JoinedPushes Feature = 10
+	// PricedPurchases stores that a queued purchase of capacity met the hub's terms when it came.
+	PricedPurchases Feature = 10
 )
 
 // Tokens.

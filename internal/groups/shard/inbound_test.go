@@ -152,3 +152,38 @@ func TestSalesOnChannelsOfOneFundingHaveKeysOfTheirOwn(t *testing.T) {
 	a, b := phones[0].Far.Splice(), phones[1].Far.Splice()
 	m.Must(a.Status == op.SpliceLocked && b.Status == op.SpliceLocked && a.Key != b.Key, "both lock, under two keys", a, b)
 }
+
+func TestAQueuedPurchaseKeepsItsPrice(t *testing.T) {
+	for _, restarts := range []bool{false, true} {
+		m := newMarket(t)
+		m.buy(inbound, inboundPrice)
+		m.hub.Reload(op.Prices{Liquidity: op.Price{Base: 2 * inboundPrice.Msat()}})
+		if restarts {
+			m.hub.Crash()
+			m.Heal()
+		}
+		m.settle()
+		m.boughtOnce()
+		m.buy(inbound, inboundPrice)
+		rig.Equal(m.World, "a later purchase at the old price", m.payer.Splice().Status, op.SpliceFailed)
+	}
+}
+
+func TestCapacityIsSoldOnlyToABuyerThatHasShownItsOwnToken(t *testing.T) {
+	var terms *lsps.Terms
+	m := newMarket(t, func(sell *lsps.Terms) { sell.TokenKey, terms = "the key", sell })
+	m.buy(inbound, inboundPrice)
+	rig.Equal(m.World, "status", m.payer.Splice().Status, op.SpliceFailed)
+	m.settle()
+	m.soldNothing()
+
+	m.phone = m.payer.Node
+	m.order(op.OrderChannel{Amount: inbound.Msat(), Token: terms.TokenFor(m.phone.ID)})
+	m.buy(inbound, inboundPrice)
+	m.settle()
+	m.boughtOnce()
+
+	terms.TokenKey = "another key"
+	m.buy(inbound, inboundPrice)
+	rig.Equal(m.World, "status under a new key", m.payer.Splice().Status, op.SpliceFailed)
+}

@@ -3,6 +3,7 @@ package splicing
 import (
 	"fmt"
 
+	"harborlane.example/spliced/internal/base/format"
 	"harborlane.example/spliced/internal/bolt/lnwire"
 	"harborlane.example/spliced/internal/protocol/channel/base"
 )
@@ -12,9 +13,9 @@ type hubSession struct {
 	sp *Splicer
 	// request is the last that the member has sent.
 	request uint64
-	// noticed says that we have sent settlement_notice, and behind is what the last has said.
-	noticed, behind bool
-	lastAttempt     uint32
+	// noticed says that we have sent settlement_notice, and behind and refused are what the last has said.
+	noticed, behind, refused bool
+	lastAttempt              uint32
 }
 
 func (e *hubSession) receive(m lnwire.Message) error {
@@ -53,6 +54,7 @@ func (e *hubSession) receiveRequest(m *lnwire.SpliceRequest) {
 	if r := sp.PeerRequest; m.Request != 0 && (r == nil || r.ID != m.Request || r.Amount != m.Amount || r.Inbound != m.Inbound) {
 		sp.PeerRequest = &peerRequest{ID: m.Request, Amount: m.Amount, FeeLimit: m.FeeLimit, Inbound: m.Inbound, Received: sp.node.Now}
 		sp.PeerRequest.Unadmitted = m.Inbound != 0 && !admitted(sp.node, sp.host.Peer())
+		sp.PeerRequest.Priced = m.Inbound != 0 && format.Has(format.PricedPurchases) && sp.checkPrice(sp.PeerRequest) == nil
 	}
 	e.sendNotice()
 }
@@ -91,15 +93,16 @@ func (e *hubSession) sendNotice() {
 		m.Request, m.Refusal = r.ID, e.objection(r)
 	}
 	m.Behind = sp.purchaseIsBehind()
-	e.noticed, e.behind = true, m.Behind
+	e.noticed, e.behind, e.refused = true, m.Behind, m.Refusal != ""
 	sp.send(m)
 }
 
-// announceSchedule sends a notice once on a connection, if the member has a request or may lack the schedule.
+// announceSchedule sends a notice once on a connection, if the member has a request or may lack the schedule. It sends another
+// when a purchase comes to wait, or is no longer due.
 func (e *hubSession) announceSchedule() {
 	sp := e.sp
 	if e.noticed {
-		if sp.PeerRequest != nil && e.behind != sp.purchaseIsBehind() {
+		if r := sp.PeerRequest; r != nil && r.Inbound != 0 && (e.behind != sp.purchaseIsBehind() || !e.refused && e.objection(r) != "") {
 			e.sendNotice()
 		}
 		return

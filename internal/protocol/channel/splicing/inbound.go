@@ -79,16 +79,16 @@ func admittedKey(peer ln.NodeID) []byte { return append([]byte(keyspace.Admitted
 // AdmitBuyer notes that a peer has shown the seller's token, as it does for the price before each purchase. The request has no room for one.
 func AdmitBuyer(node *base.Node, peer ln.NodeID) {
 	if !admitted(node, peer) {
-		node.Store.Put(admittedKey(peer), tokenDigest(node))
+		node.Store.Put(admittedKey(peer), tokenDigest(node, peer))
 	}
 }
 
 func admitted(node *base.Node, peer ln.NodeID) bool {
-	return node.Sell == nil || node.Sell.Token == "" || bytes.Equal(node.Store.Get(admittedKey(peer)), tokenDigest(node))
+	return node.Sell.Admits(peer, "") || bytes.Equal(node.Store.Get(admittedKey(peer)), tokenDigest(node, peer))
 }
 
-func tokenDigest(node *base.Node) []byte {
-	digest := node.Ring.Secret("seller's token", []byte(node.Sell.Token))
+func tokenDigest(node *base.Node, peer ln.NodeID) []byte {
+	digest := node.Ring.Secret("seller's token", []byte(node.Sell.TokenFor(peer)))
 	return digest[:]
 }
 
@@ -97,19 +97,29 @@ func (sp *Splicer) checkSale(r *peerRequest) error {
 	if r.Inbound == 0 {
 		return nil
 	}
-	switch price, err := sp.node.Sell.Price(r.Inbound); {
+	switch err := sp.checkPrice(r); {
 	case err != nil:
 		return err
 	case sp.host.Condition().Unpaid:
 		return errors.New("the channel has not been paid for, and carries nothing until an invoice with buy_channel has done that")
 	case r.Unadmitted:
 		return errors.New("it was not asked for with the hub's token")
-	case -r.Amount < price:
-		return fmt.Errorf("that capacity costs %d sat", price)
 	case (-r.Amount).Msat() > sp.commits.Paid().Theirs:
 		return errors.New("its balance cannot pay for that capacity")
 	}
 	return sp.node.Accept.CheckSize(sp.host.Funding().Capacity+r.Inbound, 1)
+}
+
+// checkPrice holds a purchase to the hub's present terms, unless it met those of its own day and the hub still sells.
+func (sp *Splicer) checkPrice(r *peerRequest) error {
+	if r.Priced && sp.node.Sell != nil {
+		return nil
+	}
+	price, err := sp.node.Sell.Price(r.Inbound)
+	if err == nil && -r.Amount < price {
+		return fmt.Errorf("that capacity costs %d sat", price)
+	}
+	return err
 }
 
 // prepareSale makes the hub's request when the roll is called. Until then the wallet keeps nothing for it, since

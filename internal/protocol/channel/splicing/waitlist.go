@@ -23,6 +23,8 @@ type peerRequest struct {
 	Received time.Time `cbor:"5,keyasint"`
 	// Unadmitted says that it buys capacity, from a peer that had not shown the token.
 	Unadmitted bool `cbor:"6,keyasint,omitzero"`
+	// Priced says that it buys capacity, and met the hub's terms when it came.
+	Priced bool `cbor:"8,keyasint,omitzero"`
 	// LeftOut says why its last settlement, or replacement, went on without it.
 	LeftOut string `cbor:"7,keyasint,omitzero"`
 }
