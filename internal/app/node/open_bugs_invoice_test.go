@@ -11,7 +11,8 @@ import (
 	"harborlane.example/spliced/internal/lab/openbugs"
 )
 
-func TestOpenBugAnInvoiceThatNamesTwoHubsBuysNoRoom(t *testing.T) {
+// invoiceWithTwoHubs returns an invoice for 5,000 msat that may buy room, of a wallet with that much room at the seller and at another hub.
+func invoiceWithTwoHubs(t *testing.T, atSeller, atOther ln.Msat) *op.AddInvoice {
 	hub, second := other.NodeID(), other.NodeID()
 	second[0] ^= 1
 	var added *op.AddInvoice
@@ -24,12 +25,22 @@ func TestOpenBugAnInvoiceThatNamesTwoHubsBuysNoRoom(t *testing.T) {
 			return &op.ChannelOrder{Peer: hub, Hint: ln.Hop{Node: hub, Channel: 3}}
 		}
 		return &op.Channels{Channels: []op.Channel{
-			{Status: op.ChannelOpen, Online: true, Peer: hub, Hint: ln.Hop{Node: hub, Channel: 1}, Receivable: 5000},
-			{Status: op.ChannelOpen, Online: true, Peer: second, Hint: ln.Hop{Node: second, Channel: 2}, Receivable: 1000},
+			{Status: op.ChannelOpen, Online: true, Peer: hub, Hint: ln.Hop{Node: hub, Channel: 1}, Receivable: atSeller},
+			{Status: op.ChannelOpen, Online: true, Peer: second, Hint: ln.Hop{Node: second, Channel: 2}, Receivable: atOther},
 		}}
 	})
 	n.cfg.Onions = ShortOnions
 	_, err := n.CreateInvoice(t.Context(), &NewInvoice{Amount: 5000, Buy: &Purchase{Peer: hub, FeeLimit: 10, TrustUnconfirmed: true}})
 	require.NoError(t, err)
-	openbugs.Expect(t, "provider-1", added.Fallback, "an invoice that may buy room can do so until it expires")
+	return added
+}
+
+func TestAnInvoiceOfAWalletWithTwoHubsMayBuyRoom(t *testing.T) {
+	require.True(t, invoiceWithTwoHubs(t, 5000, 1000).Fallback)
+	require.True(t, invoiceWithTwoHubs(t, 5000, 9000).Fallback)
+}
+
+// To name the seller's order would have the wallet pay for room that it has.
+func TestOpenBugAnInvoiceThatOnlyAnotherHubHasRoomForBuysNone(t *testing.T) {
+	openbugs.Expect(t, "provider-1", invoiceWithTwoHubs(t, 1000, 5000).Fallback, "an invoice that may buy room can do so until it expires")
 }

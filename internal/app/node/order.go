@@ -62,13 +62,22 @@ func (n *Node) buyFor(ctx context.Context, inv *invoice.Invoice, add *op.AddInvo
 	case inv.Amount > p.room(roomiest):
 		return n.orderNow(ctx, inv, add, p, roomiest)
 	case p.Peer != ln.NodeID{}:
-		// It is payable as it is, so it is made even if the hub is away. An order waits for all the parts of its payment, so none may come through another hub.
+		// It is payable as it is, so it is made even if the hub is away. An order waits for all the parts of its payment, so it is named alone.
 		add.Seller = &p.Peer
-		if namesOnly(inv.Hints, p.Peer) {
+		if namesOnly(inv.Hints, p.Peer) || n.sellerSuffices(ctx, p, inv.Amount, roomiest) {
 			n.nameStandingOrder(ctx, inv, add, p)
 		}
 	}
 	return "", nil
+}
+
+// sellerSuffices reports whether an invoice needs no other hub than the one that sells it room: that one is online, and has a channel
+// that can take the amount, or else the most. Otherwise the wallet would pay for room that it has.
+func (n *Node) sellerSuffices(ctx context.Context, p *Purchase, amount ln.Msat, roomiest *op.Channel) bool {
+	channels, err := n.openChannels(ctx)
+	return err == nil && slices.ContainsFunc(channels, func(c op.Channel) bool {
+		return c.Peer == p.Peer && c.Online && p.room(&c) >= cmp.Or(amount, p.room(roomiest))
+	})
 }
 
 // orderNow fixes the price of an invoice's room, and so ends the invoice with the hub's quote.
