@@ -8,6 +8,9 @@ Found by the model that tested a wallet's life.
 
 **Fix.** `firstContact` also holds what the balance cannot yet afford while a channel has an HTLC of ours, or a splice to lock, within the same 5 s.
 
-**Test.** `TestAPaymentAfterAStartWaitsToHearThatAnEarlierOneHasFailed` and `TestAHeldPaymentDelaysOnlyWhatNeedsItsMoney`.
+A hub that took longer than that still caused the old answer, and so could any reconnection. So `insufficient_funds` is now `busy` if the payment would fit with the money that only awaits the hub's word:
+our HTLCs from before this connection, those that the hub has failed, and a splice that is deep enough to lock. A ping would not do as proof that the hub has told all, since any input counts as its answer.
 
-**Cost.** If the earlier payment is truly held, the refusal comes up to 5 s later. A hub that takes longer than that to tell of the failure still causes the old answer.
+**Test.** `TestAPaymentAfterAStartWaitsToHearThatAnEarlierOneHasFailed`, `TestAHeldPaymentDelaysOnlyWhatNeedsItsMoney`, and the scene "the hub is slow to tell of an earlier failure" in `TestEveryKindOfPaymentMeetsEachSceneAlike`.
+
+**Cost.** If an earlier payment is truly held, and from an earlier connection, the refusal is `busy` until that has ended, and comes up to 5 s later.

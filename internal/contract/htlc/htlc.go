@@ -36,7 +36,7 @@ type Outgoing struct {
 	Next lnwire.NextHop `cbor:"-"`
 	// WaitingSince is when a forward began to wait for room on its channel. It is neither stored nor mailed.
 	WaitingSince time.Time `cbor:"-"`
-	// Retaken says that a disconnection has taken a forward back once. It is neither stored nor mailed.
+	// Retaken says that a disconnection has taken it back once, or that it may not wait for another reason. It is neither stored nor mailed.
 	Retaken bool `cbor:"-"`
 	// Quota is set for a forward from a public channel that is short of room. It is how many HTLCs from that channel
 	// the payee may hold, and such a forward does not wait for a payee that is asleep.

@@ -61,3 +61,9 @@ func ReadPart(origin []byte) (p Part) {
 	p.Expiry, p.Horizon = binary.BigEndian.Uint32(fields[12:]), binary.BigEndian.Uint32(fields[16:])
 	return p
 }
+
+// SentWith reports whether two parts are of one attempt. Each attempt numbers its few parts from a random start.
+func (p Part) SentWith(other Part) bool {
+	const mostParts = 1024
+	return p.Of == other.Of && max(p.Number, other.Number)-min(p.Number, other.Number) < mostParts
+}

@@ -47,7 +47,7 @@ func (s *shard) act(e *entry, event events.Event) {
 	case *events.Ended:
 		if ev.Unsigned != nil && ev.Unsigned.Bare() {
 			s.htlcSwitch.Describe(ev.Origin)
-		} else if ev.Unsigned == nil || !s.parking.takeBack(e, ev) {
+		} else if ev.Unsigned == nil || !s.parking.takeBack(e, *ev.Unsigned) {
 			s.ended(e, ev.Origin, ev.Hash, ev.Paid, ev.Outcome)
 		}
 		if ev.Expiry != 0 && !e.Settles { // only a spliced wallet is sure to answer askForReceipts

@@ -19,7 +19,7 @@ const (
 
 // firstContact is the service that holds the calls whose answers depend on what a phone has missed, after a start or a suspension.
 //
-// Until a channel is online it says nothing of the hub, so payments wait for that. For a few round trips more its balance may be
+// Until a channel is online it says nothing of the hub, so payments that may need it wait for that. For a few round trips more its balance may be
 // too low, since it has yet to hear that a payment has failed, or to lock a splice. What needs that money waits for those too.
 // The wait begins with the first call, because a node re-establishes no channel while it catches up with the chain, however long that takes.
 type firstContact struct {
@@ -68,7 +68,9 @@ func (s *firstContact) mustWait(call *group.Call) bool {
 	}
 	switch r := request.(type) {
 	case *op.Pay:
-		return s.dialling || s.behind && !s.affords(r.Amount+cmp.Or(r.FeeLimit, r.Amount/10))
+		most := r.Amount + cmp.Or(r.FeeLimit, r.Amount/10)
+		return s.dialling && !s.affords(most, func(peer ln.NodeID) bool { return leadsTo(peer, r) }) ||
+			s.behind && !s.affords(most, func(ln.NodeID) bool { return true })
 	case *op.ListChannels:
 		return s.behind && r.Current
 	case *op.RequestSplice:
@@ -79,16 +81,22 @@ func (s *firstContact) mustWait(call *group.Call) bool {
 	return false
 }
 
-func (s *firstContact) affords(amount ln.Msat) bool {
+// leadsTo reports whether a payment says that a peer is a way to its payee.
+func leadsTo(peer ln.NodeID, pay *op.Pay) bool {
+	return peer == pay.Payee || slices.ContainsFunc(pay.Hints, func(hint []ln.Hop) bool { return len(hint) > 0 && hint[0].Node == peer }) ||
+		slices.ContainsFunc(pay.Paths, func(p ln.PaymentPath) bool { return p.Path.Introduction.Node == peer })
+}
+
+func (s *firstContact) affords(amount ln.Msat, by func(peer ln.NodeID) bool) bool {
 	for e := range s.table.All() {
-		if e.Online() && e.SoonSpendable() >= amount {
+		if e.Online() && by(e.Peer) && e.SoonSpendable() >= amount {
 			return true
 		}
 	}
 	return false
 }
 
-// review looks at the open channels of the peers that we dial. One that is online ends the wait for the others to be.
+// review looks at the open channels of the peers that we dial. Once one is online, only those that have money are waited for.
 func (s *firstContact) review() {
 	if awake := s.blocks.Awake(); !awake.Equal(s.awake) {
 		s.over, s.until, s.awake = false, time.Time{}, awake
@@ -96,18 +104,19 @@ func (s *firstContact) review() {
 	if s.dialling, s.behind = false, false; s.over {
 		return
 	}
-	online := false
+	online, fundsAway := false, false
 	for e := range s.table.All() {
 		if e.Status() == op.ChannelOpen {
 			dialled := len(e.remote.addrs) > 0
 			online, s.dialling = online || e.Online(), s.dialling || dialled
-			s.behind = s.behind || dialled && (e.Offering() || e.Splicer.Unlocked() || e.Splicing() && !e.Online())
+			fundsAway = fundsAway || dialled && !e.Online() && e.SoonSpendable() > 0
+			s.behind = s.behind || dialled && (e.Offering() || e.Splicer.Unlocked() > 0 || e.Splicing() && !e.Online())
 		}
 	}
 	if online || len(s.calls) > 0 {
 		s.begin()
 	}
-	s.dialling = s.dialling && !online
+	s.dialling = s.dialling && !online || fundsAway
 	if s.over = !s.dialling && !s.behind || !s.until.IsZero() && !s.shared.Now.Before(s.until); s.over {
 		s.dialling, s.behind = false, false
 	}

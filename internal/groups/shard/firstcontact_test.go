@@ -41,14 +41,20 @@ func TestAPaymentAfterAStartWaitsToHearThatAnEarlierOneHasFailed(t *testing.T) {
 func TestAHeldPaymentDelaysOnlyWhatNeedsItsMoney(t *testing.T) {
 	w, a, b := dialling(t)
 	most := rig.Half.Msat() * 8 / 10
-	a.Hold(b, most)
+	held := a.Hold(b, most)
 	w.Run()
+	a.Pay(b, most).Fails(op.InsufficientFunds)
 	a.Crash()
 	a.Wire.Connect()
 	w.Run()
 	second := a.Pay(b, most)
 	a.Pay(b, some).Succeeds()
 	w.Advance(6 * time.Second)
+	second.Fails(op.Busy) // No message says that the hub has told all.
+	a.Pay(b, rig.Half.Msat()).Fails(op.InsufficientFunds)
+	held.Settle()
+	held.Succeeds()
+	second.Call = a.Call(second.Request)
 	second.Fails(op.InsufficientFunds)
 }
 

@@ -197,3 +197,17 @@ func TestTheDebtOfStrangersHoldsUpNoCustomer(t *testing.T) {
 	phones[0].Out.Slip(&lnwire.AskHeight{})
 	phones[0].Pay(phones[1], some).Succeeds()
 }
+
+func TestAStrangerPaysForTheStandingOrdersThatItHasStored(t *testing.T) {
+	t.Parallel()
+	w, hub, _ := rig.Star(t, 1, 1, rig.Options{Shards: 1})
+	stranger := w.Node("stranger", rig.Options{})
+	x := w.Connect(stranger, hub)
+	w.Run()
+	x.From(hub).Hold()
+	token := string(bytes.Repeat([]byte{'x'}, 256))
+	x.From(stranger).Slip(slices.Repeat([]lnwire.Message{&lnwire.StandingOrder{Token: token}, &lnwire.StandingOrder{Token: token, Requests: true}}, 12_000)...)
+	w.Run()
+	written := len(rig.Sent[*lnwire.StandingAnswer](x.From(hub))) * len(token)
+	w.Must(written > 0 && written < 4_000_000, "a second's credit stores under 4 MB", written)
+}

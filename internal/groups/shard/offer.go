@@ -128,7 +128,7 @@ func (l *links) AddHTLC(o htlc.Outgoing) (refusal *op.Error) {
 	if refusal.Code == op.PeerOffline && (l.parking.awaitReconnection(refuser, o) || l.parking.hold(refuser, o)) {
 		return nil
 	}
-	if refusal.Code == op.PeerOffline && !htlc.IsForward(o.Origin) {
+	if refusal.Code == op.PeerOffline && !htlc.IsForward(o.Origin) && !l.parking.hasWaited(refuser.remote, o) {
 		l.waker.wakeFor(refuser, op.Wake{Reason: op.WakePayment, Hash: o.Hash, Amount: o.Amount, Until: l.shared.Now.Add(max(0, l.HoldFor))})
 	}
 	return refusal

@@ -22,7 +22,7 @@ const (
 	// reaches. Each byte costs readPrice, or jsonPrice if it is parsed as JSON. They are several times the work.
 	messagePrice, searchPrice, visitPrice = 25 * time.Microsecond, 100 * time.Nanosecond, 20 * time.Microsecond
 	readPrice, jsonPrice                  = 20 * time.Nanosecond, 2 * time.Microsecond
-	// A channel that is not funded costs greetPrice at each connection, and writePrice for each byte that is stored.
+	// A channel that is not funded costs greetPrice at each connection, and writePrice for each byte that is stored. So does what a service stores of a message.
 	greetPrice, writePrice = 200 * time.Microsecond, 250 * time.Nanosecond
 	// A Step that has charged stepPrice reads no more from strangers, so that their credit is not spent in one.
 	stepPrice = 20 * time.Millisecond
@@ -161,4 +161,23 @@ func (m *meteredStore) Put(key, value []byte) {
 func (m *meteredStore) Create(key, value []byte) {
 	m.written += len(key) + len(value)
 	m.Store.Create(key, value)
+}
+
+// meteredEnv is for the services that store what peers' messages say. Its writes are counted by store.
+type meteredEnv struct {
+	group.Env
+	store *meteredStore
+}
+
+func (m meteredEnv) Put(key, value []byte)    { m.store.Put(key, value) }
+func (m meteredEnv) Create(key, value []byte) { m.store.Create(key, value) }
+
+// serve gives a message to its service, and charges the sender for what that stores. It reports whether there is such a service.
+func (s *shard) serve(r *remote, m lnwire.Message) bool {
+	s.channelStore.written = 0
+	taken := s.services.Message(r.id, m)
+	if written := s.channelStore.written; written > 0 {
+		s.charge(r, time.Duration(written)*writePrice)
+	}
+	return taken
 }

@@ -14,7 +14,6 @@ import (
 	"harborlane.example/spliced/internal/contract/op"
 	"harborlane.example/spliced/internal/groups/shard/service"
 	"harborlane.example/spliced/internal/protocol/channel"
-	"harborlane.example/spliced/internal/protocol/channel/events"
 )
 
 // The most payments that wait for one channel, and in one shard. Further ones are refused at once.
@@ -75,6 +74,8 @@ type parking struct {
 	*host
 	liveness   *liveness
 	htlcSwitch htlc.Router
+	// recall asks for the onion of an offer.
+	recall func(channel ln.ShortID, origin []byte)
 	// Each queue is in order of due. Those that are gone leave it when they reach its head.
 	probing, held []*parked
 	count         int
@@ -205,7 +206,7 @@ func (s *parking) awaitRoom(e *entry, o htlc.Outgoing) bool {
 // hold keeps a payment for a peer that is asleep and raises a wake, if it may. A payer that retried
 // instead would cost us a whole round of commitments each time.
 func (s *parking) hold(e *entry, o htlc.Outgoing) bool {
-	if e.Status() != op.ChannelOpen || !e.Online() && (s.HoldFor <= 0 || !s.Coordinator && !htlc.IsForward(o.Origin)) || s.heldElsewhere(e.remote, o) {
+	if e.Status() != op.ChannelOpen || !e.Online() && (s.HoldFor <= 0 || !s.Coordinator && !htlc.IsForward(o.Origin)) || s.hasWaited(e.remote, o) {
 		return false
 	}
 	if s.Named.Routes(e.Peer) { // It cannot be woken, and the payer may have another route.
@@ -217,36 +218,21 @@ func (s *parking) hold(e *entry, o htlc.Outgoing) bool {
 	if waits && !s.park(e, o, until, maxParkedOnChannel) {
 		return false
 	}
+	e.remote.lapses = slices.DeleteFunc(e.remote.lapses, func(l lapse) bool { return l.hash == o.Hash }) // They are of an earlier attempt.
 	s.wake(e, op.Wake{Reason: op.WakePayment, Hash: o.Hash, Amount: o.Amount, Until: until})
 	return waits
 }
 
 // takeBack reports whether an offer that was unsigned when its connection ended waits for the next one.
-func (s *parking) takeBack(e *entry, ended *events.Ended) bool {
-	return s.awaitReconnection(e, *ended.Unsigned) || ended.MayWait && s.hold(e, *ended.Unsigned)
-}
-
-// lapse is a hold that has run out.
-type lapse struct {
-	hash    ln.Hash
-	channel ln.ShortID
-	at      time.Time
-}
-
-// nextRouteWithin is how soon a payer whose payment has lapsed has tried the payee's other channels.
-const nextRouteWithin = 10 * time.Second
-
-func (l lapse) recent(now time.Time) bool { return now.Sub(l.at).Abs() <= nextRouteWithin }
-
-// heldElsewhere reports whether a payment has just had its wait, for another channel of the same peer. A new
-// attempt begins with the same channel, and waits again.
-func (s *parking) heldElsewhere(r *remote, o htlc.Outgoing) bool {
-	s.forgetLapses(r)
-	return slices.ContainsFunc(r.lapses, func(l lapse) bool { return l.hash == o.Hash && l.channel != o.Channel })
-}
-
-func (s *parking) forgetLapses(r *remote) {
-	r.lapses = slices.DeleteFunc(r.lapses, func(l lapse) bool { return !l.recent(s.shared.Now) })
+// A peer that hangs up again and again must not prolong the wait, and a first payment has its order's wait.
+func (s *parking) takeBack(e *entry, o htlc.Outgoing) bool {
+	mayWait := !o.Retaken && o.ExtraFee == 0
+	o.Retaken = true
+	waits := s.awaitReconnection(e, o) || mayWait && s.hold(e, o)
+	if waits && o.Onion == nil { // The connection has ended with the last leader.
+		s.recall(e.Alias, o.Origin)
+	}
+	return waits
 }
 
 func (s *parking) unpark(p *parked) *htlc.Outgoing {
@@ -301,9 +287,7 @@ func (s *parking) expireParked() {
 	for p := s.overdue(&s.held); p != nil; p = s.overdue(&s.held) {
 		r, hinted := p.remote, p.hinted
 		o := s.unpark(p)
-		if s.forgetLapses(r); len(r.channels) > 1 {
-			r.lapses = append(r.lapses, lapse{o.Hash, hinted, s.shared.Now})
-		}
+		s.noteLapse(r, o, hinted)
 		s.htlcSwitch.Resolved(o, htlc.Outcome{Local: htlc.ErrAbsent(o.Channel)})
 	}
 }

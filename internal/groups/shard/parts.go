@@ -21,6 +21,14 @@ func (l *links) Outlets() (outlets []op.Outlet) {
 	return outlets
 }
 
+// MayRegain implements htlcswitch.Channels.
+func (l *links) MayRegain(alias ln.ShortID) ln.Msat {
+	if e := l.table.Get(alias); e != nil {
+		return e.MayRegain()
+	}
+	return 0
+}
+
 // MayRelay implements htlcswitch.Channels. Anyone can send through a routing peer, so that gets no relays.
 func (l *links) MayRelay(alias ln.ShortID, id uint64) bool {
 	e := l.table.Get(alias)

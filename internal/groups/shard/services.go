@@ -54,7 +54,7 @@ func (s *shard) makeServices() {
 		asker:      asker{host: h, parking: &s.parking, htlcSwitch: s.htlcSwitch},
 		liveness:   liveness{host: h},
 		notifier:   notifier{host: h},
-		parking:    parking{host: h, liveness: &s.liveness, htlcSwitch: s.htlcSwitch},
+		parking:    parking{host: h, liveness: &s.liveness, htlcSwitch: s.htlcSwitch, recall: s.htlcSwitch.Recall},
 		strangers:  strangers{host: h, reviewOrders: func() { s.seller.Review() }},
 		waker:      waker{host: h, liveness: &s.liveness},
 		waitlist:   waitlist{host: h},
@@ -104,8 +104,9 @@ func (s *shard) startServices(old bool) {
 	service.OnMessage(r, s.hearTrampolinePrice)
 
 	s.startMailbox(r)
+	metered := meteredEnv{s.env, &s.channelStore}
 	s.seller = liquidity.StartSeller(r, liquidity.SellerConfig{
-		Env: s.env, NewID: s.newOrderID, Shared: &s.shared, Chain: &s.market, Shard: &s.market, Switch: s.htlcSwitch, Feed: s.feed, Log: s.Log,
+		Env: metered, NewID: s.newOrderID, Shared: &s.shared, Chain: &s.market, Shard: &s.market, Switch: s.htlcSwitch, Feed: s.feed, Log: s.Log,
 		SlotOf: func(peer ln.NodeID) slot.Slot { return s.slots.OfKey(peer[:]) }, Mailbox: s.mailbox,
 	})
 	if old {
@@ -117,7 +118,7 @@ func (s *shard) startServices(old bool) {
 	r.OnStep(service.Prepare, s.htlcSwitch.Tick)
 	service.OnEvent(r, s.htlcSwitch.Found)
 	s.buyer = liquidity.StartBuyer(r, liquidity.BuyerConfig{
-		Env: s.env, Shared: &s.shared, Peers: &s.market, Invoices: s.htlcSwitch.Invoices, Network: invoice.Network(s.Params), FinalDelta: PhoneDeadlines.Claim,
+		Env: metered, Shared: &s.shared, Peers: &s.market, Invoices: s.htlcSwitch.Invoices, Network: invoice.Network(s.Params), FinalDelta: PhoneDeadlines.Claim,
 	})
 	s.findDebtors()
 	s.swapIns.start(r)

@@ -17,7 +17,7 @@ func TestALockNeedsBothEnds(t *testing.T) {
 	w.Mine(6)
 	alice.Agree(1)
 	alice.Owns(half)
-	alice.Pay(bob, half).Fails(op.InsufficientFunds)
+	alice.Pay(bob, half).Fails(op.Busy)
 	bob.See()
 	w.Run()
 	alice.Pay(bob, half).Succeeds()

@@ -34,7 +34,7 @@ func (c *Channel) AddHTLC(o htlc.Outgoing) *op.Error {
 	}
 	c.pacer.NoteHTLC()
 	h := c.commits.AddHTLC(add, o.Origin)
-	h.Sound, h.Retaken, h.AddedAt = sound, o.Retaken, op.Unix(c.env.Now)
+	h.Sound, h.Retaken, h.AddedAt = sound, o.Retaken || o.Quota != 0, op.Unix(c.env.Now)
 	c.session.sendAdd(h)
 	return nil
 }

@@ -24,7 +24,7 @@ func (c *Channel) beginSession(conn *Conn) {
 	c.rates.BeginSession()
 	c.allowance.BeginSession()
 	in := &c.inline
-	in.session = session{c: c, conn: conn, owed: c.commits.RemoteNumber()}
+	in.session = session{c: c, conn: conn, owed: c.commits.RemoteNumber(), firstOffer: c.commits.NextOutgoing()}
 	c.session = &in.session
 }
 

@@ -20,6 +20,8 @@ type session struct {
 	afterReset bool
 	// owed is the number of the last commitment that we signed before this connection.
 	owed uint64
+	// firstOffer is the id of our first HTLC on this connection.
+	firstOffer uint64
 	// repeating says that the peer's updates may be ones that it signed before this connection.
 	repeating bool
 	synced    bool

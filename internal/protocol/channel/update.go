@@ -212,13 +212,11 @@ func (c *Channel) takeBack(h *commitments.HTLC) {
 		c.noteReturned(h)
 		return
 	}
-	offer := &htlc.Outgoing{Channel: c.Alias, Amount: h.Amount, ExtraFee: h.ExtraFee, Hash: h.Hash, Expiry: h.Expiry, Onion: h.Onion, Origin: h.Origin, Retaken: true}
+	offer := &htlc.Outgoing{Channel: c.Alias, Amount: h.Amount, ExtraFee: h.ExtraFee, Hash: h.Hash, Expiry: h.Expiry, Onion: h.Onion, Origin: h.Origin, Retaken: h.Retaken}
 	if !htlc.IsForward(h.Origin) {
 		offer.Peer = c.Peer // An offer that names no peer may take any of the peer's channels.
 	}
-	// A peer that hangs up again and again must not prolong the wait. A first payment has its order's wait.
-	mayWait := !h.Retaken && h.ExtraFee == 0 && h.Onion != nil && htlc.IsForward(h.Origin)
 	c.raise(&events.Ended{
-		Origin: h.Origin, Hash: h.Hash, Outcome: Outcome{Local: op.Errorf(op.PeerOffline, "channel %v went offline", c.Alias)}, Unsigned: offer, MayWait: mayWait,
+		Origin: h.Origin, Hash: h.Hash, Outcome: Outcome{Local: op.Errorf(op.PeerOffline, "channel %v went offline", c.Alias)}, Unsigned: offer,
 	})
 }

@@ -108,3 +108,14 @@ func (c *Channel) SoonSpendable() ln.Msat {
 
 // Balance is ours on the current funding, by the updates that are irrevocable.
 func (c *Channel) Balance() ln.Msat { return c.commits.Folded().Ours }
+
+// MayRegain is the money that may be ours for all that we know: a splice that is deep enough to lock, our HTLCs that the peer
+// has failed, and those from before this connection, which it may have failed since. No message says that it has told all.
+func (c *Channel) MayRegain() (sum ln.Msat) {
+	for _, h := range c.commits.HTLCs() {
+		if !h.Incoming && h.Preimage == nil && (h.Outcome() != nil || c.session == nil || h.ID < c.session.firstOffer) {
+			sum += h.Amount
+		}
+	}
+	return sum + c.Splicer.Unlocked().Msat()
+}

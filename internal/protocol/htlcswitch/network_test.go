@@ -103,6 +103,7 @@ func (*testShard) MayBeOld(ln.ShortID, ln.NodeID) bool   { return false }
 // Outlets has an open channel that leads nowhere, so that no payment is split or relayed.
 func (*testShard) Outlets() []op.Outlet { return []op.Outlet{{}} }
 
+func (*testShard) MayRegain(ln.ShortID) ln.Msat      { return 0 }
 func (*testShard) Removed(ln.ShortID, uint64) bool   { return false }
 func (*testShard) Unknown(ln.ShortID) bool           { return false }
 func (*testShard) ToldOfOffer(ln.Hash) bool          { return false }

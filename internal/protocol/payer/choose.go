@@ -9,7 +9,8 @@ import (
 
 // This file decides what a node without a graph can try, once no single hint has carried the whole of a payment.
 
-var errNeedsTrust = &op.Error{
+// ErrNeedsTrust refuses a trampoline payment whose hub could keep most of it.
+var ErrNeedsTrust = &op.Error{
 	Code: op.Invalid, Field: "trust_hub",
 	Message: "is required to pay an invoice with no amount beyond the hub's peers, since the hub could deliver less and still get the proof of payment",
 }
@@ -57,7 +58,7 @@ func Trampolines(pay *op.Pay, outlets []op.Outlet) (Nearby, *op.Error) {
 	case len(n.Ways) == 0:
 		return Nearby{}, offline
 	case pay.NeedsTrust:
-		return Nearby{}, errNeedsTrust
+		return Nearby{}, ErrNeedsTrust
 	}
 	return n, nil
 }

@@ -78,11 +78,7 @@ func (w *Way) halve(failed ln.Msat) bool {
 // learn takes the failure of a part, and reports whether it was only a request for other terms.
 func (n *Nearby) learn(pt *part, s Setback) (repriced bool) {
 	if s.Hop == route.OwnHop && pt.Route.Channel != 0 {
-		for i, o := range n.Outlets {
-			if o.Channel == pt.Route.Channel {
-				n.Outlets[i].Now, n.Outlets[i].Soon = 0, 0
-			}
-		}
+		n.dropOutlet(pt.Route.Channel)
 		return false
 	}
 	i := indexOf(n.Ways, pt.Route)
@@ -110,6 +106,14 @@ func (n *Nearby) learn(pt *part, s Setback) (repriced bool) {
 		n.Ways = slices.Delete(n.Ways, i, i+1)
 	}
 	return false
+}
+
+func (n *Nearby) dropOutlet(channel ln.ShortID) {
+	for i, o := range n.Outlets {
+		if o.Channel == channel {
+			n.Outlets[i].Now, n.Outlets[i].Soon = 0, 0
+		}
+	}
 }
 
 // plan divides an amount into legs, beside the parts that are in flight. It returns neither legs nor a refusal if there is no way

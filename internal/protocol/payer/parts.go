@@ -2,6 +2,7 @@ package payer
 
 import (
 	"slices"
+	"time"
 
 	"harborlane.example/spliced/internal/base/ln"
 	"harborlane.example/spliced/internal/bolt/onion"
@@ -35,6 +36,8 @@ type part struct {
 	// Unknown says why the part is undecided.
 	Unknown *op.Error `cbor:"9,keyasint,omitzero"`
 	Seed    OnionSeed `cbor:"10,keyasint,omitzero"`
+	// began is known only to the leader that has sent it.
+	began time.Time
 }
 
 func (p *part) path() route.Path { return route.Path{Hops: p.Route.Hops, Amount: p.Delivered} }

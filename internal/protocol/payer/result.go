@@ -138,6 +138,8 @@ func (py *Payer) avoid(p *payment, pt *part, s Setback) {
 	switch {
 	case s.kind == route.Arrived:
 		p.Stopped = true
+	case py.passes(p, pt, s):
+		p.setAside(pt, s)
 	case pt.Searched:
 		p.Failed = append(p.Failed, p.resultOf(pt, s))
 		if s.Hop != route.OwnHop { // A hint may be a way as well as a path.

@@ -3,7 +3,6 @@ package payer
 import (
 	"cmp"
 	"errors"
-	"slices"
 
 	"harborlane.example/spliced/internal/base/ln"
 	"harborlane.example/spliced/internal/contract/group"
@@ -35,7 +34,7 @@ func (py *Payer) query(p *payment) *route.Query {
 	blocks := int64(p.Horizon) - int64(p.To.Expiry) - int64(max(py.margin(p), p.LeastSlack))
 	q := &route.Query{
 		Payee: p.To.Payee, Hints: p.To.Hints, HintLimits: p.To.hintLimits(), Amount: due, FeeLimit: budget - due, MaxDelta: uint32(max(0, blocks)),
-		MaxParts: p.maxParts(), Failed: slices.Concat(p.Failed, p.hindered), Negotiable: p.Relay != nil,
+		MaxParts: p.maxParts(), Failed: p.avoided(), Negotiable: p.Relay != nil,
 	}
 	for _, pt := range p.Parts {
 		q.InFlight = append(q.InFlight, pt.path())

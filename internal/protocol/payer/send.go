@@ -32,7 +32,9 @@ type attempts struct {
 	dearer []route.Path
 	// hindered has the refusals by our own channels that may soon pass. A backoff forgets them.
 	hindered []route.Result
-	backoffs int
+	// obstacles are the other failures that will pass.
+	obstacles []obstacle
+	backoffs  int
 	// hintsTried counts those that a trampoline has been given in vain.
 	hintsTried int
 	// declined has the last price that each trampoline has found too low.
@@ -104,7 +106,7 @@ func (p *payment) fitsOutlets() bool {
 
 func (p *payment) planNearby() ([]leg, *op.Error) {
 	due, budget := p.left()
-	return p.Nearby.plan(due, budget-due, p.maxParts(), p.Parts)
+	return p.usable().plan(due, budget-due, p.maxParts(), p.Parts)
 }
 
 // sendNearby uses the routes that need no graph. why says what became of the search for others, and
@@ -158,7 +160,7 @@ func (py *Payer) send(p *payment, legs []leg) {
 }
 
 func (py *Payer) sendPart(p *payment, l leg) (sent bool) {
-	pt := &part{Delivered: l.amount, Route: l.route, Searched: l.searched, Seed: l.seed}
+	pt := &part{Delivered: l.amount, Route: l.route, Searched: l.searched, Seed: l.seed, began: py.env.Now()}
 	offer, secrets, refusal := l.offer, l.secrets, l.refusal
 	if refusal == nil && !py.isFirstPeer(p, offer.Peer) {
 		refusal = op.Errorf(op.NoRoute, "node %v is not a routing peer", offer.Peer)
@@ -214,6 +216,9 @@ func (py *Payer) endBackoffs() {
 			return false
 		}
 		p.resumeAt, p.hindered = time.Time{}, nil
+		if p.has(open) {
+			p.obstacles = nil
+		}
 		py.queue(p)
 		return true
 	})

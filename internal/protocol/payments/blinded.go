@@ -21,5 +21,8 @@ func (snd *Sender) blindedOrder(pay *op.Pay, age time.Duration) (*payer.Order, *
 	if refusal := snd.cfg.Payer.PlanBlinded(order, pay, outlets, !snd.shard.Hub); refusal != nil {
 		return nil, refusal
 	}
+	if !snd.shard.Hub {
+		order.Failure = errHubAway(pay, outlets, outlets)
+	}
 	return order, nil
 }

@@ -94,8 +94,8 @@ func (snd *Sender) nearbyFor(pay *op.Pay, to *payer.Recipient, failure *op.Error
 	if refusal != nil && failure.Code == op.NotFound {
 		failure = refusal
 	}
-	if away := errHubAway(pay, outlets, nearby.Outlets); away != nil && (lacking || ours) {
-		failure = away
+	if away := errHubAway(pay, outlets, nearby.Outlets); away != nil && refusal != payer.ErrNeedsTrust {
+		failure = payer.MoreUseful(failure, away)
 	}
 	nearby.Ways = append(nearby.Ways, trampolines.Ways...)
 	return nearby, failure
@@ -120,23 +120,6 @@ func (snd *Sender) openToHints(pay *op.Pay, to *payer.Recipient) []op.Outlet {
 	return slices.DeleteFunc(snd.outlets(pay), func(o op.Outlet) bool {
 		return o.Opening() || len(payer.Hinted(snd.shard.ID, to, []op.Outlet{o}).Ways) == 0
 	})
-}
-
-// errHubAway returns a retryable failure if all our channels can send a payment only with one to a hub that is offline.
-func errHubAway(pay *op.Pay, toHubs, all []op.Outlet) *op.Error {
-	var online, most ln.Msat
-	for _, o := range all {
-		if most += o.Soon; !o.Away() {
-			online += o.Soon
-		}
-	}
-	i := slices.IndexFunc(toHubs, func(o op.Outlet) bool {
-		return o.Away() && o.Soon > 0 && (pay.MultiPart || o.Soon > pay.Amount)
-	})
-	if i < 0 || pay.Keysend != nil || most <= pay.Amount || online > pay.Amount {
-		return nil
-	}
-	return op.Errorf(op.PeerOffline, "the payment needs channel %v, which is not online", toHubs[i].Channel)
 }
 
 // insideHub reports whether all of a payment's hints are one spliced hub's private channels to the payee, so that no detour could help.
@@ -202,6 +185,9 @@ func (snd *Sender) Ended(hash ln.Hash, e payer.Ending) {
 	case p.Status == op.PaymentUnknown && p.Failure.Message == errMayBeFinished.Message: // A frozen channel's refusal says nothing of the lost state.
 	case e.Failure.Code != op.OutcomeUnknown:
 		p.Failure = reported(e.Failure)
+		if p.Flight != nil {
+			p.Failure = snd.blameOwnChannels(p.Flight.Request, p.Failure)
+		}
 		snd.finish(p, op.PaymentFailed)
 	case p.Status != op.PaymentUnknown:
 		p.Failure = e.Failure

@@ -25,6 +25,8 @@ type Channels interface {
 	Bars(channel ln.ShortID, peer ln.NodeID, age time.Duration) *op.Error
 	// Outlets lists the open channels. Only a node that is no hub asks.
 	Outlets() []op.Outlet
+	// MayRegain is what a channel could send beyond its Outlet, once its peer has told what it may know already.
+	MayRegain(channel ln.ShortID) ln.Msat
 	// ToldOfOffer reports whether the peer of a stale channel says that we offered it an HTLC with that hash.
 	ToldOfOffer(ln.Hash) bool
 }

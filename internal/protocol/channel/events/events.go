@@ -36,8 +36,6 @@ type (
 		Outcome htlc.Outcome
 		// Unsigned is set if a disconnection took it back, so that it may be offered again instead.
 		Unsigned *htlc.Outgoing
-		// MayWait says that Unsigned is a forward that may be held for its payee to wake.
-		MayWait bool
 		// Expiry is set only if the peer has settled it off chain.
 		Expiry uint32
 		// Paid is the amount of a settled one, before any opening fee.

@@ -80,7 +80,7 @@ func (sp *Splicer) checkPriced(r *op.RequestSplice) *op.Error {
 	if sp.node.Unpriced && !named {
 		return op.Errorf(op.Unavailable, "the market's fee rate is unknown until a chain server answers; try again then")
 	}
-	if r.All && sp.Unlocked() {
+	if r.All && sp.Unlocked() > 0 {
 		return op.ErrUnlocked
 	}
 	return nil

@@ -35,10 +35,12 @@ func (sp *Splicer) ToppingUp() (sum ln.Sat) {
 	return sum
 }
 
-// Unlocked reports whether a candidate that adds to our balance is deep enough to lock.
-func (sp *Splicer) Unlocked() bool {
-	k, _ := sp.likeliest()
-	return k != nil && k.confirmed(sp.node) && k.Stake.LocalDelta > 0
+// Unlocked is what a candidate that is deep enough to lock will add to our balance.
+func (sp *Splicer) Unlocked() ln.Sat {
+	if k, _ := sp.likeliest(); k != nil && k.confirmed(sp.node) {
+		return max(0, k.Stake.LocalDelta)
+	}
+	return 0
 }
 
 // recalled reports whether a member is spending back the coins that a candidate needs. The wallet then counts the return.

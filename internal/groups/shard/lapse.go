@@ -1,0 +1,63 @@
+package shard
+
+import (
+	"slices"
+	"time"
+
+	"harborlane.example/spliced/internal/base/ln"
+	"harborlane.example/spliced/internal/contract/htlc"
+	"harborlane.example/spliced/internal/protocol/switchkit"
+)
+
+// Each attempt of a payment waits once for a peer, however many routes it tries. This file tells its next route from its next attempt.
+
+// nextRouteWithin is how soon a payer whose payment has lapsed has tried its other routes.
+const nextRouteWithin = 10 * time.Second
+
+// lapse is a hold that has run out.
+type lapse struct {
+	hash ln.Hash
+	// channel is the one that the payer named.
+	channel ln.ShortID
+	// part is nil unless it was a part that this node had sent.
+	part *htlc.Part
+	at   time.Time
+}
+
+func (l lapse) recent(now time.Time) bool { return now.Sub(l.at).Abs() <= nextRouteWithin }
+
+func (s *parking) noteLapse(r *remote, o *htlc.Outgoing, hinted ln.ShortID) {
+	l := lapse{hash: o.Hash, channel: hinted, at: s.shared.Now}
+	if htlc.IsPart(o.Origin) {
+		l.part = new(htlc.ReadPart(o.Origin))
+	}
+	s.forgetLapses(r)
+	r.lapses = append(r.lapses, l)
+}
+
+func (s *parking) forgetLapses(r *remote) {
+	r.lapses = slices.DeleteFunc(r.lapses, func(l lapse) bool { return !l.recent(s.shared.Now) })
+}
+
+// hasWaited reports whether an offer's attempt has just had its wait for a peer.
+func (s *parking) hasWaited(r *remote, o htlc.Outgoing) (waited bool) {
+	s.forgetLapses(r)
+	for _, l := range r.lapses {
+		if l.hash == o.Hash && l.isRetriedBy(o) {
+			return false
+		}
+		waited = waited || l.hash == o.Hash
+	}
+	return waited
+}
+
+// isRetriedBy reports whether an offer of the same hash belongs to a new attempt. Another node's begins with the same channel.
+func (l lapse) isRetriedBy(o htlc.Outgoing) bool {
+	switch {
+	case o.Origin[0] == htlc.OriginPayment:
+		return switchkit.ReadAttempt(o.Origin).Route == 0
+	case htlc.IsPart(o.Origin): // Parts follow the hints and the forwards.
+		return l.part != nil && !l.part.SentWith(htlc.ReadPart(o.Origin))
+	}
+	return l.part != nil || l.channel == o.Channel
+}
