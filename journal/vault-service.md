@@ -57,7 +57,7 @@ That is the likely case, since a front and its primary often fail together. Now 
 The tester then broke the counters too (tvault-10). A front that had just started, or just declared a rollback, had no count to show, so a restore in that spell passed.
 Each verdict now raises a counter as a write does. And rollbacks were numbered, so restoring one dump twice brought the number round again. They are now random.
 
-What remains is a restore of the database and the fronts' disks together onto the same timeline, and a front that is younger than a standby's lag and is down at its promotion.
+What remains is a restore of the database and the fronts' disks together onto the same timeline, and [a front that starts while a standby and the other fronts are cut off](bugs/roll-14-a-young-front-hides-a-loss.md).
 
 The embedded store reuses the node's test for a copied directory. That missed original files which were moved back (tvault-9), so it also keeps a count outside the store. It cannot see a snapshot of the whole disk.
 

@@ -69,3 +69,36 @@ func TestAFrontFollowsAFailoverHoweverTheOldPrimaryFails(t *testing.T) {
 		})
 	}
 }
+
+func TestAYoungFrontThatIsDownAtAPromotionHidesNoLoss(t *testing.T) {
+	t.Parallel()
+	primary := postgrestest.Start(t)
+	standby := primary.Standby(true)
+	old := open(t, postgres.Config{}, primary, standby)
+	wallet := vaulttest.Enrolled(t, vaulttest.Serve(old))
+	wallet.Append(1)
+	primary.Set("synchronous_standby_names", "")
+	standby.Kill()
+
+	// The old front gives a verdict only while the young one is seen to wait for it.
+	ctx, opened := context.WithCancel(t.Context())
+	var checking sync.WaitGroup
+	checking.Go(func() {
+		for ; ctx.Err() == nil; time.Sleep(10 * time.Millisecond) {
+			if primary.Holds(`select exists (select from vault_counters where counter = 0 and count > 1 and run <> '` + old.Witnessed().Run + `')`) {
+				_ = check(t, old)
+			}
+		}
+	})
+	young := open(t, postgres.Config{IntroduceWithin: time.Hour}, primary)
+	opened()
+	checking.Wait()
+	served := wallet.Service
+	wallet.Service = vaulttest.Serve(young)
+	wallet.Append(1)
+	primary.Kill()
+	standby.Launch()
+	standby.Promote()
+	wallet.Service = served
+	require.True(t, headOnceBack(wallet).RolledBack)
+}

@@ -38,7 +38,9 @@ type Config struct {
 	NeedsStandby bool
 	// Witnessed is what Store.Witnessed returned before this front last stopped.
 	Witnessed Witness
-	Log       *slog.Logger
+	// IntroduceWithin bounds the wait of Open for the other fronts. Zero means 5 s.
+	IntroduceWithin time.Duration
+	Log             *slog.Logger
 }
 
 // Store is a vault.Store.
@@ -102,7 +104,10 @@ func (s *Store) prepare(ctx context.Context) error {
 	case !bytes.Equal(owner, s.cfg.Owner[:]):
 		return fmt.Errorf("the database belongs to the vault with the key %x; copy that vault's keeper.json, or use another database", owner)
 	}
-	return s.judge(ctx, conn)
+	if err := s.judge(ctx, conn); err != nil {
+		return err
+	}
+	return s.introduce(ctx, conn)
 }
 
 // Close ends the connections.

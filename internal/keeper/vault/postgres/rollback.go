@@ -1,6 +1,7 @@
 package postgres
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -210,4 +211,22 @@ func (s *Store) leave() {
 	ctx, cancel := context.WithTimeout(context.Background(), connectWithin)
 	defer cancel()
 	_, _ = s.pool.Exec(ctx, `delete from vault_fronts where run = $1`, s.witness.Run) // Otherwise its row goes in a minute.
+}
+
+// introduce follows a front's first verdict, and waits until each running front has a witness that is later than this one's row.
+// A standby that lacks the row then lacks that witness too, so its promotion is found out though this front is down.
+// Of three further verdicts, the first may precede the row, and the third shows that its front has heard of the second.
+func (s *Store) introduce(ctx context.Context, conn *pgx.Conn) error {
+	const others = `vault_fronts f join vault_counters c using (run) where run <> $1 and counter = 0`
+	var runs []string
+	var counts []int64
+	err := conn.QueryRow(ctx, `select array_agg(run), array_agg(count) from `+others, s.witness.Run).Scan(&runs, &counts)
+	for began, behind := time.Now(), len(runs) > 0; err == nil && behind && time.Since(began) < cmp.Or(s.cfg.IntroduceWithin, 5*time.Second); {
+		time.Sleep(100 * time.Millisecond)
+		if err = s.judge(ctx, conn); err == nil { // Another that is starting waits for these.
+			err = conn.QueryRow(ctx, `select exists (select from `+others+` and count < ($3::bigint[])[array_position($2::text[], run)] + 3)`,
+				s.witness.Run, runs, counts).Scan(&behind)
+		}
+	}
+	return err
 }

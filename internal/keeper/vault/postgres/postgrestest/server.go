@@ -170,6 +170,9 @@ func (s *Server) Until(query string) {
 	}
 }
 
+// Holds reports whether a query answers true.
+func (s *Server) Holds(query string) (holds bool) { return s.query(&holds, query) == nil && holds }
+
 func (s *Server) query(into any, query string) error {
 	ctx := context.Background()
 	conn, err := pgx.Connect(ctx, URL(s))
