@@ -193,7 +193,9 @@ func weigh(h *history, s served, here point, mark *record, written time.Time, al
 func (m *Mark) reconcile(cfg Config, h *history, end wal.Position, declaredCurrent bool) error {
 	dir, here := m.dir, point{h.Lineage, end}
 	m.served.Origin = cmp.Or(m.served.Origin, &here)
-	m.preferRemote(cfg, h, here)
+	if err := m.preferRemote(cfg, h, here); err != nil {
+		return err
+	}
 	wasCluster := cfg.Alone && m.last.cluster.Machines > 1
 	excused := cfg.KnownEmpty && (end == wal.Position{} || cfg.Unused)
 	found := weigh(h, m.served, here, &m.last, m.written, cfg.Alone)

@@ -45,7 +45,7 @@ func openAt(t *testing.T, data vfs.FS, path string, state vfs.FS, adjust ...func
 	return p
 }
 
-// tryAt returns nil if the start is refused as undecided.
+// tryAt returns nil if the start is refused.
 func tryAt(t *testing.T, data vfs.FS, path string, state vfs.FS, adjust ...func(*freshness.Config)) *process {
 	cfg := freshness.Config{Files: state, Path: "/state/mark", Random: rand.Uint64, Log: slog.New(slog.DiscardHandler)}
 	for _, f := range adjust {
@@ -58,7 +58,7 @@ func tryAt(t *testing.T, data vfs.FS, path string, state vfs.FS, adjust ...func(
 		p.mark, err = freshness.Open(cfg, dir, end)
 		return err
 	})
-	if errors.Is(err, freshness.ErrUndecided) {
+	if errors.Is(err, freshness.ErrUndecided) || errors.Is(err, freshness.ErrRunning) {
 		require.NoError(t, dir.Close())
 		return nil
 	}

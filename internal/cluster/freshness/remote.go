@@ -15,6 +15,8 @@ type Remote struct {
 	Heard bool
 	// Data is what Export returned, or empty if there is no mark. The caller has authenticated it.
 	Data []byte
+	// Advances, if set, watches the mark for a while, and reports whether some machine is still storing it.
+	Advances func() bool
 }
 
 // The exported mark is the Unix time of its making in nanoseconds, as a u64, and a slot.
@@ -39,20 +41,29 @@ func parseExported(data []byte) (r record, written time.Time, ok bool) {
 }
 
 // preferRemote puts the remote mark in the place of the local one, if it accuses the directory of more.
-func (m *Mark) preferRemote(cfg Config, h *history, here point) {
+// Only a mark that accuses is watched, so a vault that replays a directory's own marks cannot keep it from starting.
+func (m *Mark) preferRemote(cfg Config, h *history, here point) error {
 	if cfg.Remote == nil {
-		return
+		return nil
 	}
 	remote, written, ok := parseExported(cfg.Remote.Data)
 	if !ok {
-		return
+		return nil
 	}
-	local := weigh(h, m.served, here, &m.last, m.written, cfg.Alone)
-	if weigh(h, m.served, here, &remote, written, cfg.Alone) > max(local, missing) {
+	found := weigh(h, m.served, here, &remote, written, cfg.Alone)
+	if found > missing && !cfg.Unused && cfg.Remote.Advances != nil && cfg.Remote.Advances() { // A cluster's new disk may replace one that hangs.
+		return ErrRunning
+	}
+	if found > max(weigh(h, m.served, here, &m.last, m.written, cfg.Alone), missing) {
 		cfg.Log.Warn("the freshness mark in the vault knows of a later run than this host's does")
 		m.last, m.written = remote, written
 	}
+	return nil
 }
+
+// ErrRunning refuses a start, as ErrUndecided does. The copy would replace the other's mark, and have its peers close their channels.
+var ErrRunning = errors.New("another copy of this machine is running, and keeps its freshness mark in the vault; stop that one first, " +
+	"or to rehearse a restore, remove the [vault] settings and use a host that can reach no peer")
 
 // start is a directory as Open left it.
 type start struct {

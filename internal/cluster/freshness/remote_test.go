@@ -91,3 +91,17 @@ func TestACopyThatServesNobodyExportsNothing(t *testing.T) {
 	require.NotNil(t, p.mark.Export())
 	p.finish()
 }
+
+func TestOnlyACopyIsRefusedWhileTheRemoteMarkAdvances(t *testing.T) {
+	h := newHost()
+	_, mark := h.serve(t, heard(nil))
+	snapshot := h.snapshot()
+	_, mark = h.serve(t, heard(mark))
+	advancing := func(c *freshness.Config) {
+		c.Remote = &freshness.Remote{Heard: true, Data: mark, Advances: func() bool { return true }}
+	}
+	require.Nil(t, tryAt(t, snapshot.data, "/data", snapshot.state, advancing))
+	require.Zero(t, snapshot.run(t), "the refusal has changed nothing")
+	found, _ := h.serve(t, advancing)
+	require.Zero(t, found, "a vault cannot stop a sound directory by replaying its marks")
+}

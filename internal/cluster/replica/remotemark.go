@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"bytes"
 	"context"
 	"sync/atomic"
 	"time"
@@ -45,8 +46,23 @@ func (h *Host) fetchRemoteMark(ctx context.Context) *freshness.Remote {
 		data, err = h.cfg.MarkKeeper.Fetch(ctx)
 	}
 	h.noteKeeper(err)
-	h.remote.Remote = freshness.Remote{Heard: err == nil, Data: data}
+	h.remote.Remote = freshness.Remote{Heard: err == nil, Data: data, Advances: func() bool { return h.remoteMarkAdvances(data) }}
 	return &h.remote.Remote
+}
+
+// remoteMarkAdvances wants two changes, since one may be the last word of a machine that has just stopped.
+func (h *Host) remoteMarkAdvances(last []byte) bool {
+	for range 2 {
+		time.Sleep(2 * markEvery)
+		ctx, cancel := context.WithTimeout(context.Background(), keeperPatience)
+		data, err := h.cfg.MarkKeeper.Fetch(ctx)
+		cancel()
+		if err != nil || bytes.Equal(data, last) {
+			return false
+		}
+		last = data
+	}
+	return true
 }
 
 // pause reports false if ctx ends first.

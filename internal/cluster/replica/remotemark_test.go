@@ -34,3 +34,23 @@ func TestAStartWaitsForAVaultThatIsRestarting(t *testing.T) {
 		})
 	}
 }
+
+// changingKeeper has a mark that changes so many times.
+type changingKeeper struct {
+	MarkKeeper
+	changes, fetches byte
+}
+
+func (k *changingKeeper) Fetch(context.Context) ([]byte, error) {
+	k.fetches++
+	return []byte{min(k.fetches-1, k.changes)}, nil
+}
+
+func TestOneLateMarkIsNoSignOfARunningMachine(t *testing.T) {
+	for changes, running := range []bool{false, false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			h := &Host{cfg: Config{MarkKeeper: &changingKeeper{changes: byte(changes)}, Log: slog.New(slog.DiscardHandler)}}
+			require.Equal(t, running, h.fetchRemoteMark(t.Context()).Advances())
+		})
+	}
+}
