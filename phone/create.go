@@ -84,12 +84,21 @@ func Create(dir string, chain Chain) error {
 
 // CreateWith is Create for a new secret that the app keeps. It is written nowhere, so start the node with
 // [StartWith]. One that has been used before needs [Restore]. If the first start finds signs of such use, it restores the node itself.
+// A Bitcoin node can show no such sign. So unless this process has made the phrase, a phone with one is restored from the phrase's
+// birthday, or if there is none, has an incomplete balance until [DismissUnread].
 func CreateWith[S Secret](dir string, chain Chain, secret S) error {
 	c, secrets, err := prepare(chain, secret)
 	if err != nil {
 		return err
 	}
-	return config.Dir(dir).CreateBrief(c, secrets)
+	phrase, worded := any(secret).(Phrase)
+	_, isNew := unused.Load(digestOf(phrase.Words))
+	secrets.Unvouched = worded && !isNew
+	if err := config.Dir(dir).CreateBrief(c, secrets); err != nil {
+		return err
+	}
+	unused.Delete(digestOf(phrase.Words))
+	return nil
 }
 
 // Restore is CreateWith for the secret of a node whose directory is lost. Its old channels close. The node reads the chain from

@@ -2,6 +2,9 @@ package phone
 
 import (
 	"crypto/rand"
+	"crypto/sha256"
+	"strings"
+	"sync"
 	"time"
 
 	bip39 "github.com/blinklabs-io/go-bip39"
@@ -45,11 +48,23 @@ func NewPhrase() string {
 	entropy := make([]byte, 16)
 	rand.Read(entropy)
 	phrase, _ := bip39.NewMnemonic(entropy) // It fails only for a wrong length.
-	return phrase
+	return noteUnused(phrase)
 }
 
 // NewDatedPhrase returns a new BIP 39 phrase of 24 English words. They also hold today's date, from which [Restore] reads the chain.
-func NewDatedPhrase() string { return keys.NewPhrase(time.Now()).Text() }
+func NewDatedPhrase() string { return noteUnused(keys.NewPhrase(time.Now()).Text()) }
+
+// unused has the digests of the phrases that this process has made, and has created no node for.
+var unused sync.Map
+
+func noteUnused(words string) string {
+	unused.Store(digestOf(words), nil)
+	return words
+}
+
+func digestOf(words string) [sha256.Size]byte {
+	return sha256.Sum256([]byte(strings.Join(strings.Fields(strings.ToLower(words)), " ")))
+}
 
 // SeedFromPhrase returns the Seed that has the same keys on regtest as the phrase. Its errors are those of [Phrase.Check].
 func SeedFromPhrase(phrase, passphrase string) (Seed, error) {

@@ -202,3 +202,15 @@ func (l *shuttable) Accept() (net.Conn, error) {
 	}
 	return conn, err
 }
+
+func TestAPhraseThatWasUsedOnItsBirthdayIsRestored(t *testing.T) {
+	w := clitest.NewSignetWorld(t)
+	chain := phone.Chain{
+		Network: phone.Signet, SignetChallenge: hex.EncodeToString(w.Server.Network.Challenge),
+		URL: w.Server.URL, User: w.Server.User, Password: w.Server.Password,
+	}
+	w.Mine(3)
+	u := useSeed(w, chain, phone.NewDatedPhrase())
+	require.NoError(t, phone.CreateWith(u.dir, chain, u.phrase))
+	u.requireCoin()
+}

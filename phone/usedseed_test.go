@@ -9,7 +9,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"harborlane.example/spliced/internal/app/cli/clitest"
-	"harborlane.example/spliced/internal/lab/openbugs"
 	"harborlane.example/spliced/internal/lab/simchain"
 	"harborlane.example/spliced/phone"
 	pb "harborlane.example/spliced/proto/spliced/v1"
@@ -109,11 +108,15 @@ func TestANewSeedIsNotRestored(t *testing.T) {
 	require.Empty(t, u.balance(p).Incomplete)
 }
 
-func TestOpenBugAFullPhoneTakesAUsedPhraseWithNoBirthdayForANewOne(t *testing.T) {
+func TestAFullPhoneTakesOnlyAPhraseThatItHasJustMadeForANewOne(t *testing.T) {
 	u := newUsedSeed(t)
 	require.NoError(t, phone.CreateWith(u.dir, u.fullNode(), u.phrase))
-	p := u.start()
-	defer p.Close()
-	balance := u.balance(p)
-	openbugs.Expect(t, "provider-2", balance.Wallet.SpendableSat > 0 || len(balance.Incomplete) > 0, "the money is found, or the balance says that it may be missing")
+	require.True(t, u.warnsOfUnreadBlocks())
+	require.True(t, u.warnsOfUnreadBlocks(), "at its next start too")
+	require.NoError(t, phone.DismissUnread(u.dir))
+	require.False(t, u.warnsOfUnreadBlocks())
+
+	u.dir, u.phrase.Words = u.dir+" new", strings.ToUpper(phone.NewPhrase())
+	require.NoError(t, phone.CreateWith(u.dir, u.fullNode(), u.phrase))
+	require.False(t, u.warnsOfUnreadBlocks())
 }

@@ -9,6 +9,6 @@ only ever paid over Lightning has used no address. A phone with a Bitcoin node g
 **Rejected.** To call every node incomplete that did not read from its seed's birthday would warn each new user of 12 words, and teach apps to hide the warning. To refuse in `CreateWith` would make that call need a server.
 The check waits for one independent server and not for all, or one dead server would stop every new user.
 
-**Left.** A Bitcoin node has no index of addresses, so a phone with one does not notice a used phrase that has no birthday. `TestOpenBugAFullPhoneTakesAUsedPhraseWithNoBirthdayForANewOne` shows it.
+A Bitcoin node has no index of addresses, which left a hole that [has its own entry](provider-2-a-full-phone-takes-a-used-phrase-for-new.md).
 
 **Tests.** `phone/usedseed_test.go`, `TestAnOldPhraseThatIsPassedOffAsNewIsRestored`.

@@ -45,6 +45,8 @@ type Secrets struct {
 	Password string
 	// KeptElsewhere leaves the seed out of the directory.
 	KeptElsewhere bool
+	// Unvouched says that the seed is given as new, but was not made just now.
+	Unvouched bool
 	// Backup, if set, has the records that a new node begins with.
 	Backup replica.Backup
 	// Inherited, if set, says that those come from a vault, and are no stale backup.

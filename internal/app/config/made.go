@@ -27,6 +27,9 @@ type made struct {
 	LoweredTo int64 `toml:"lowered_to,omitempty"`
 	// MayBeUsed says that an app has supplied the seed, and that no start has yet looked for signs of an earlier node.
 	MayBeUsed bool `toml:"may_be_used,omitempty"`
+	// Unvouched is the Secrets'. UnreadBelow is the height from which a node reads that could not check such a seed.
+	Unvouched   bool  `toml:"unvouched,omitempty"`
+	UnreadBelow int64 `toml:"unread_below,omitempty"`
 	// Pruned says that the chain server lacked the first blocks since the seed's birthday.
 	Pruned bool `toml:"pruned,omitempty"`
 	// Dismissed says that the user expects no money in the blocks before the restore height.
@@ -40,7 +43,7 @@ func (d Dir) imprint() string { return fmt.Sprintf("%x", store.Imprint(d.identit
 func (d Dir) writeMade(c *Config, secrets Secrets) error {
 	return writeFile(d.madePath(), made{
 		At: time.Now(), Imprint: d.imprint(), RestoreHeight: c.Wallet.RestoreHeight, Unchecked: c.heightUnchecked,
-		MayBeUsed: secrets.KeptElsewhere && secrets.Backup == nil && c.Wallet.RestoreHeight == 0,
+		MayBeUsed: secrets.KeptElsewhere && secrets.Backup == nil && c.Wallet.RestoreHeight == 0, Unvouched: secrets.Unvouched,
 	}.text())
 }
 
@@ -54,6 +57,9 @@ func (m made) text() []byte {
 	}
 	if m.MayBeUsed || m.Pruned || m.Dismissed {
 		text = fmt.Appendf(text, "may_be_used = %t\npruned = %t\ndismissed = %t\n", m.MayBeUsed, m.Pruned, m.Dismissed)
+	}
+	if m.Unvouched {
+		text = fmt.Appendf(text, "unvouched = true\nunread_below = %d\n", m.UnreadBelow)
 	}
 	return text
 }
@@ -75,6 +81,16 @@ func (d Dir) RestoreHeight(c *Config) (height int64, unchecked bool) {
 // SeedMayBeUsed reports whether the first start must look for signs that the seed has had a node before.
 func (d Dir) SeedMayBeUsed() bool { return d.readMade().MayBeUsed }
 
+// SeedIsUnvouched reports whether only such a look could show that the seed is new.
+func (d Dir) SeedIsUnvouched() bool { return d.readMade().Unvouched }
+
+// BeganUnchecked notes that no look was possible, and that the node begins as a new one at that height.
+func (d Dir) BeganUnchecked(height int64) error {
+	m := d.readMade()
+	m.UnreadBelow, m.MayBeUsed = height, false
+	return replaceFile(d.madePath(), m.text())
+}
+
 // CheckedRestoreHeight notes the result of either check. pruned says that it is past the seed's birthday, for want of older blocks.
 func (d Dir) CheckedRestoreHeight(given, lowered int64, pruned bool) error {
 	m := d.readMade()
@@ -82,14 +98,18 @@ func (d Dir) CheckedRestoreHeight(given, lowered int64, pruned bool) error {
 	return replaceFile(d.madePath(), m.text())
 }
 
-// LeavesBlocksUnread reports whether a node that reads from a restore height may own money in earlier blocks. dated says that its seed has a birthday.
-func (d Dir) LeavesBlocksUnread(height int64, dated bool) bool {
+// UnreadBelow returns the height before which the node has read no block though it may own money there, or zero.
+// It takes the restore height, if there is one. dated says that the seed has a birthday.
+func (d Dir) UnreadBelow(height int64, dated bool) int64 {
 	m := d.readMade()
 	sinceBirthday := dated && !m.Pruned && height <= cmp.Or(m.LoweredTo, m.RestoreHeight)
-	return height > 1 && !sinceBirthday && !m.Dismissed
+	if height = cmp.Or(height, m.UnreadBelow); height <= 1 || sinceBirthday || m.Dismissed {
+		return 0
+	}
+	return height
 }
 
-// DismissUnread makes LeavesBlocksUnread false.
+// DismissUnread makes UnreadBelow zero.
 func (d Dir) DismissUnread() error {
 	m := d.readMade()
 	if m.At.IsZero() {

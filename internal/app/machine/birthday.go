@@ -59,6 +59,9 @@ func (s Setup) restoreHeight(ctx context.Context, source Chain, log *slog.Logger
 		if err != nil {
 			return 0, fmt.Errorf("cannot ask the chain server whether the seed has been used; start again: %w", err)
 		}
+		if used == 0 && s.Dir.SeedIsUnvouched() && !s.Config.Chain.Light() {
+			return 0, s.Dir.BeganUnchecked(int64(source.Tip().Height))
+		}
 		if used == 0 {
 			return 0, s.Dir.CheckedRestoreHeight(0, 0, false)
 		}
@@ -100,7 +103,7 @@ func (s Setup) usedBefore(ctx context.Context, source Chain) (int64, error) {
 		paid, err := light.QuickFirstUse(ctx, firstScripts(s.Config, s.seed))
 		return int64(min(paid, tip)), err
 	}
-	if made, _ := s.Dir.Made(); hasBirthday(s.Config, s.seed) && made.Sub(s.seed.Birthday()) > birthdaySlack {
+	if made, _ := s.Dir.Made(); hasBirthday(s.Config, s.seed) && (s.Dir.SeedIsUnvouched() || made.Sub(s.seed.Birthday()) > birthdaySlack) {
 		return int64(tip), nil
 	}
 	return 0, nil

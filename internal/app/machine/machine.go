@@ -233,7 +233,7 @@ func (s Setup) startNode(ctx context.Context, m *Machine, log *slog.Logger, obse
 	if err != nil {
 		return nil, err
 	}
-	cfg.Birth, cfg.UnreadBlocks = int32(birth), s.Dir.LeavesBlocksUnread(birth, hasBirthday(c, s.seed))
+	cfg.Birth, cfg.UnreadBelow = int32(birth), int32(s.Dir.UnreadBelow(birth, hasBirthday(c, s.seed)))
 	if cfg.Vault, err = s.enrol(); err != nil {
 		return nil, err
 	}

@@ -35,7 +35,7 @@ func (n *Node) Census(ctx context.Context) (*Census, error) {
 	// No other spend may have the part of the reserve that has no coins of its own yet, and a close may.
 	kept, uncut := *wallet, min(max(0, n.cfg.AnchorReserve-wallet.AnchorReserve), wallet.Spendable)
 	kept.AnchorReserve, kept.Spendable = wallet.AnchorReserve+uncut, wallet.Spendable-uncut
-	c := &Census{Census: op.NewCensus(wallet.Height), Wallet: &kept, WantedReserve: n.cfg.AnchorReserve, UnreadBelow: n.unreadBelow()}
+	c := &Census{Census: op.NewCensus(wallet.Height), Wallet: &kept, WantedReserve: n.cfg.AnchorReserve, UnreadBelow: n.cfg.UnreadBelow}
 	c.StrangerLimit, c.PayeeLimit = n.cfg.Strangers.Most(risk.Plain), n.cfg.Strangers.Most(risk.Windowed)
 	shards, err := callShards[op.Census](ctx, n, &op.GetCensus{})
 	if err != nil {

@@ -78,13 +78,6 @@ func (b *Balance) Incomplete() []string {
 	return reasons
 }
 
-func (n *Node) unreadBelow() int32 {
-	if !n.cfg.UnreadBlocks {
-		return 0
-	}
-	return n.cfg.Birth
-}
-
 // Balance adds up the channels of every shard, and reads the wallet.
 func (n *Node) Balance(ctx context.Context) (*Balance, error) {
 	trouble := n.VaultStatus().Trouble // It may end between the reading and the answer.
@@ -98,7 +91,7 @@ func (n *Node) Balance(ctx context.Context) (*Balance, error) {
 	if err := cmp.Or(err, reading.Wait()); err != nil {
 		return nil, err
 	}
-	b := &Balance{Wallet: *wallet, Totals: *totals, Omission: n.Sight().Omission, UnreadBelow: n.unreadBelow(), Reserve: reserve}
+	b := &Balance{Wallet: *wallet, Totals: *totals, Omission: n.Sight().Omission, UnreadBelow: n.cfg.UnreadBelow, Reserve: reserve}
 	b.Stale = cmp.Or(b.Stale, trouble, n.VaultStatus().Trouble)
 	return b, nil
 }

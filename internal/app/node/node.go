@@ -127,8 +127,8 @@ type Config struct {
 	// Birth is for a node restored from its seed: a height from before its first coin or channel. It
 	// finds its coins from there, and its money in the commitments of each peer that it connects to.
 	Birth int32
-	// UnreadBlocks says that the seed may own money in the blocks before Birth.
-	UnreadBlocks bool
+	// UnreadBelow, if set, says that the seed may own money in the blocks before it.
+	UnreadBelow int32
 	// FirstHeight, if set, is where any other node's groups begin to read the chain. Otherwise they begin at its tip.
 	FirstHeight int32
 	// MayBeCopy is as in shard.Config.
