@@ -20,5 +20,3 @@ Without the list it fails at the first record. With the list, but with inherited
 
 **What a tester broke.** The first version was too wide, and had one hole. It stopped time for the whole wallet, so one absent hub made another [force-close](bugs/assay-2-an-absent-hub-makes-another-close.md), and it took [a moved directory](bugs/assay-4-a-moved-wallet-is-taken-for-stale.md) for an open state.
 It also [bound a keysend's key](bugs/assay-3-an-early-retry-is-paid-twice.md) meanwhile.
-
-**What is left.** The lists show a failed payment as `failed` until the hub has answered, though the lost phone may have repeated it.

@@ -99,3 +99,14 @@ At first a keysend went by its own machine's format, so one that had yet to hear
 - A review that a peer's mere word has begun is left out, or any peer could stop those payments.
 - Openings are left out. The chain and the mempool already stop nearly all their repeats, and they are how a restored node gets its channels back.
 - Withdrawals were left out at first, for the same reasons. But the repeat that gets through pays twice, and a call with a history or with no key still gets the money out, as the CLI's does. So the rule now has them too (`TestAWithdrawalWithNoHistoryIsNotRepeatedThoughOnlyAMinerHasTheFirst`).
+
+## After an override
+
+An override had been left out, since it may have lost nothing. But it already ends every named token on the same suspicion. Each overridden group now awaits retries as a restored shard does (`halt/override.go`), until the same `recover --retries-ended`.
+
+That showed a hole in the rule for withdrawals. A key is bound on a shard, and its withdrawal is recorded in the control group. A binding outlasts the record if only that group is overridden, or if the backup was taken between a refused try and the one that paid.
+So a withdrawal with no history now asks both groups whether they await retries, and is then answered only from the wallet's record. A keysend whose binding has lasted also reads `unknown` if it fails.
+
+**Tests.** `TestAKeyWithNoHistoryIsUnknownAfterAnOverride` and `TestAWithdrawalWithNoHistoryIsNotRepeatedIfOnlyTheWalletHasLostIt`.
+
+**Cost.** The wait follows an override that lost nothing too, and needs format 10. A withdrawal with a key and no history makes two more reads.

@@ -236,7 +236,12 @@ func (a *app) clusterOverrideCommand() *cobra.Command {
 		func(ctx context.Context, node api.Client, _ []string) (*pb.OverrideRestartResponse, error) {
 			return node.OverrideRestart(ctx, &pb.OverrideRestartRequest{ThisDiskIsCurrent: current})
 		},
-		func(p *page, r *pb.OverrideRestartResponse) { p.field("Groups that were waiting", r.Groups) })
+		func(p *page, r *pb.OverrideRestartResponse) {
+			p.field("Groups that were waiting", r.Groups)
+			if r.Groups > 0 {
+				p.field("New keys", awaitedRetries)
+			}
+		})
 	c.Flags().BoolVar(&current, "this-disk-is-current", false, "confirm that this disk, or another that answers, has every confirmed record")
 	return c
 }

@@ -19,9 +19,9 @@ If you still have the current directory, stop the node and put that back instead
 asks each peer to close its channel, and lets the node take new requests and new channels. The node has
 forgotten the idempotency keys since the backup, so first make sure that no client still retries an older call.
 For 30 days it refuses a withdrawal, a keysend, or a payment to an address or an offer, whose key is new to it
-and comes without a history. Once no such retry can come, end that with --retries-ended.
+and comes without a history. So does a hub after an override. Once no such retry can come, end that with --retries-ended.
 
-On a node whose directory is not stale, it does nothing. A node on a new host cannot tell a backup from
+On a node whose directory is not stale, it does nothing else. A node on a new host cannot tell a backup from
 a move, so use --declare-stale on each of its machines before you start them. Where another copy has
 run, a machine may refuse to start until it is given either that or --declare-current.`
 	status := c.Flags().Bool("status", false, "only show whether a recovery is needed, and how far it has come")
@@ -42,7 +42,7 @@ run, a machine may refuse to start until it is given either that or --declare-cu
 			p.field("Stale channels to close", r.Recovery.StaleChannels)
 			p.field("Our share of them", sat(r.Recovery.StaleBalanceSat))
 			if r.Recovery.AwaitsRetries {
-				p.field("New keys", "need a history to pay a node, an address or an offer, until `spliced recover --retries-ended`")
+				p.field("New keys", awaitedRetries)
 			}
 			showVault(p, r.Recovery.Vault)
 		}).RunE
@@ -80,3 +80,5 @@ func (a *app) declare(tell func(config.Dir) error, effect string) error {
 	_, err = fmt.Fprintln(a.stderr, effect)
 	return err
 }
+
+const awaitedRetries = "need a history to withdraw, or to pay a node, an address or an offer, until `spliced recover --retries-ended`"

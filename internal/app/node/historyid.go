@@ -52,3 +52,19 @@ func (n *Node) lacksHistory(ctx context.Context, key string) (bool, error) {
 	}
 	return n.clusterHas(ctx, format.AwaitedRetries, n.shardOf([]byte(key)))
 }
+
+// doubtWithdrawal returns the obstacle to a withdrawal that has no history, while retries are awaited. Its key's binding is on a
+// shard and its record in the control group, so a binding that has outlasted a loss does not show that the record has.
+func (n *Node) doubtWithdrawal(ctx context.Context, key string) (obstacle, err error) {
+	if bare, err := n.lacksHistory(ctx, key); !bare {
+		return nil, err
+	}
+	for _, to := range []group.Index{group.Control, n.shardOf([]byte(key))} {
+		if r, err := call[op.Recovery](ctx, n, to, &op.GetRecovery{}); err != nil {
+			return nil, unheard(err)
+		} else if r.AwaitsRetries {
+			return op.ErrDoubtedKey, nil
+		}
+	}
+	return nil, nil
+}

@@ -117,7 +117,7 @@ func (n *Node) Keysend(ctx context.Context, r *Keysend) (*op.Payment, error) {
 		return nil, err
 	}
 	pay.Keysend = new(n.keysendPreimage(pay.Key, bound.Salt))
-	pay.Hash = pay.Keysend.Hash()
+	pay.Hash, pay.NoHistory = pay.Keysend.Hash(), noHistory
 	return callKeyed[op.Payment](ctx, n, arrived, n.shardOf(pay.Hash[:]), pay, nil)
 }
 

@@ -56,7 +56,11 @@ func (n *Node) Withdraw(ctx context.Context, request *op.Withdraw) (*op.Withdraw
 		return nil, err
 	}
 	r.FeeLimit = request.FeeLimit
-	return callKeyed[op.Withdrawn](ctx, n, arrived, group.Control, &r, n.checkAllowed(r.Script))
+	doubt, err := n.doubtWithdrawal(ctx, r.Key)
+	if err != nil {
+		return nil, err
+	}
+	return callKeyed[op.Withdrawn](ctx, n, arrived, group.Control, &r, cmp.Or(doubt, n.checkAllowed(r.Script)))
 }
 
 func checkAll(all bool, amount ln.Sat) error {

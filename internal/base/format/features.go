@@ -79,6 +79,8 @@ const (
 	AwaitedChannels Feature = 10
 	// AwaitedRetries is NoHistory in op.BindKey and op.Pay, op.Recover.RetriesEnded, and a review's record of that.
 	AwaitedRetries Feature = 10
+	// RetriesAfterOverrides is halt.Override.Retried.
+	RetriesAfterOverrides Feature = 10
 	// LostSignatures is recovery.Guard.LostThrough.
 	LostSignatures Feature = 10
 )

@@ -43,3 +43,8 @@ func (r *Recovery) Add(o *Recovery) {
 }
 
 func init() { codec.Register(codec.Messages{290: &Recover{}, 291: &GetRecovery{}, 292: &Recovery{}}) }
+
+// ErrDoubtedKey refuses a key that may be a retry from before a loss of records.
+var ErrDoubtedKey = Errorf(OutcomeUnknown,
+	"the node has been restored or overridden, and the records that it has lost may have paid this key. Give a new payment a new key, and send a history with it "+
+		"until `spliced recover --retries-ended` has been run")

@@ -117,9 +117,3 @@ func (g Gate) enter(key string, number uint64) bool {
 	g.store.Put([]byte(key), value)
 	return true
 }
-
-// Overruled reports, once, that the operator has overridden the group's wait since its last start.
-// A shard never reads the control group's count.
-func Overruled(env group.Env) bool {
-	return env.Overrulings() != 0 && Gate{store: env}.enter(keyspace.Overrulings, uint64(env.Overrulings()))
-}

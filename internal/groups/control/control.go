@@ -268,13 +268,16 @@ func (c *control) call(call *group.Call) {
 		return
 	case *op.Recover:
 		c.trust.Lift()
-		call.Reply(&op.Recovery{})
+		if r.RetriesEnded {
+			halt.LastOverride(c.env).EndRetries(c.env)
+		}
+		call.Reply(c.recovery())
 		return
 	case *op.GetHistoryID:
 		call.Reply(c.historyID())
 		return
 	case *op.GetRecovery:
-		call.Reply(&op.Recovery{Halted: c.trust.Halted})
+		call.Reply(c.recovery())
 		return
 	case *op.PriceSplice:
 		call.Reply(c.price(r))
@@ -454,4 +457,8 @@ func (c *control) grant(alias ln.ShortID, n letters.CoinRequest) letters.Grant {
 		}
 	}
 	return g
+}
+
+func (c *control) recovery() *op.Recovery {
+	return &op.Recovery{Halted: c.trust.Halted, AwaitsRetries: halt.LastOverride(c.env).AwaitsRetries(c.env)}
 }

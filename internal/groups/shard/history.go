@@ -42,6 +42,7 @@ func (s *shard) vanished(e *entry) {
 // timeline adds the channels that have no final row yet.
 func (s *shard) timeline(r *op.ReadTimeline) *op.Timeline {
 	t := s.feed.Timeline(r)
+	s.htlcSwitch.Payments.Show(&t.Payments)
 	for e := range s.table.All() {
 		if _, posted := channel.PostedBalance(e.Channel); !posted && e.Listed() && !e.Opening.Unproven() {
 			b := e.Books()

@@ -14,6 +14,7 @@ import (
 	"harborlane.example/spliced/internal/network/named"
 	"harborlane.example/spliced/internal/protocol/channel"
 	"harborlane.example/spliced/internal/protocol/channel/splicing"
+	"harborlane.example/spliced/internal/protocol/payments"
 )
 
 // queries is the service that answers the requests which read many things and change none.
@@ -22,6 +23,7 @@ type queries struct {
 	// towerDuty reports whether the watchtower is about to answer.
 	towerDuty func() bool
 	strangers *strangers
+	payments  *payments.Sender
 	// doubts says why the balance may be incomplete.
 	doubts    func() op.Doubts
 	buyerDuty func() string
@@ -72,13 +74,21 @@ func (s *queries) stake(r *op.GetStake) *op.Stake {
 }
 
 func (s *queries) listRows(r *op.ListRows, call *group.Call) {
-	if r.Table == op.PeerTable {
+	switch {
+	case r.Table == op.PeerTable:
 		call.Reply(s.peerRows(r))
-	} else if len(r.Slots) > 0 && s.feed != nil {
-		call.Reply(s.feed.RowsOfSlots(r, s.slots))
-	} else if !s.feed.Call(call) {
+	case s.feed != nil && (len(r.Slots) > 0 || r.Table == op.PaymentTable):
+		call.Reply(s.payments.ShownRows(r, s.storedRows))
+	case !s.feed.Call(call):
 		call.Reply(errUnsupported(r))
 	}
+}
+
+func (s *queries) storedRows(r *op.ListRows) *op.Rows {
+	if len(r.Slots) > 0 {
+		return s.feed.RowsOfSlots(r, s.slots)
+	}
+	return s.feed.Rows(r)
 }
 
 func (s *queries) peerRows(r *op.ListRows) *op.Rows {

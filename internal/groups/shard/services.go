@@ -75,7 +75,7 @@ func (s *shard) makeServices() {
 		tower:      towerClient{host: h},
 		support:    support{host: h, parking: &s.parking},
 		queries: queries{
-			host: h, doubts: recovery.Doubts, towerDuty: s.tower.duty, strangers: &s.strangers,
+			host: h, doubts: recovery.Doubts, towerDuty: s.tower.duty, strangers: &s.strangers, payments: s.htlcSwitch.Payments,
 			buyerDuty: func() string { return s.buyer.Duty() }, awaited: func() ln.Msat { return s.buyer.Awaited() },
 		},
 		market: market{host: h, recovery: recovery, repayments: &s.repayments, liveness: &s.liveness, shortfalls: &s.shortfalls, strangers: &s.strangers},

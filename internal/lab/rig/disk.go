@@ -117,6 +117,19 @@ func (n *Node) Override(d Disk) {
 	n.Restore(d)
 }
 
+// Overrule is Override for those groups, or for all, where that has taken the operator's word. A move to new hosts takes none.
+func (n *Node) Overrule(d Disk, groups ...*grouptest.Group) {
+	now := n.Backup()
+	for i, g := range n.Groups {
+		if len(groups) == 0 || slices.Contains(groups, g) {
+			now[i] = d[i]
+			g.Overrides++
+			g.Overrulings++
+		}
+	}
+	n.Restore(now)
+}
+
 // Tamper rewrites the records of the node's channels, as an earlier release could have left them, and restarts it.
 func (n *Node) Tamper(edit func(*channel.Channel)) {
 	n.shard.Saved = func(c *channel.Channel) {

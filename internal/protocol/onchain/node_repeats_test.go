@@ -346,7 +346,7 @@ func loseWithdrawal(t *testing.T, request op.Withdraw) (w *rig.World, phone *rig
 	return w, phone, lost
 }
 
-// The wallet is asked directly, as after an override or a restore from the seed alone, when a key needs no history.
+// The wallet is asked directly, as after a restore from the seed alone, when a key needs no history.
 func TestOpenBugAWithdrawalThatOnlyAMinerHasIsRepeatedAfterARecovery(t *testing.T) {
 	t.Parallel()
 	request := op.Withdraw{Key: "once", Script: chaintest.Anyone, Amount: 50_000}

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/btcsuite/btcd/wire/v2"
-	"github.com/stretchr/testify/require"
 
 	"harborlane.example/spliced/internal/base/ln"
 	"harborlane.example/spliced/internal/contract/group"
@@ -14,31 +13,7 @@ import (
 	"harborlane.example/spliced/internal/contract/op"
 	"harborlane.example/spliced/internal/groupkit/move"
 	"harborlane.example/spliced/internal/lab/openbugs"
-	"harborlane.example/spliced/internal/lab/rig"
 )
-
-// The shard has the same records as after an override that lost nothing, where a failure must stay final.
-func TestOpenBugAnOverrideKeepsAFailureThatItsLostRecordsRepeated(t *testing.T) {
-	t.Parallel()
-	w := newTown(t)
-	preimage := ln.Preimage{1}
-	pay := op.Pay{Key: "once", Payee: w.payee.ID, Hash: preimage.Hash(), Keysend: &preimage, Amount: 1000, FinalDelta: 200}
-	shard := w.hub.ShardOf(pay.Hash[:])
-	w.payee.Wire.Cut()
-	first := shard.Call(new(pay))
-	w.Advance(5 * time.Minute)
-	require.Equal(t, op.PaymentFailed, rig.Answer[op.Payment](w.World, first).Status)
-	old := w.hub.Backup()
-	w.Heal()
-	second := shard.Call(new(pay))
-	w.Advance(time.Second)
-	require.Equal(t, op.PaymentSucceeded, rig.Answer[op.Payment](w.World, second).Status)
-	w.payee.Stop()
-	shard.Overrulings++
-	w.hub.Override(old)
-	w.Advance(time.Minute)
-	openbugs.Expect(t, "unlisted-36", shard.Ask(&op.GetPayment{Hash: pay.Hash}).(*op.Payment).Status != op.PaymentFailed, "a payment that was made does not read as failed")
-}
 
 func TestOpenBugAnOverriddenShardPunishesNothingWhileItsSurveyWaits(t *testing.T) {
 	t.Parallel()

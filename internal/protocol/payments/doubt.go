@@ -25,12 +25,17 @@ func (snd *Sender) doubtFailure(p *payment, pay *op.Pay, failure *op.Error) *op.
 		return errMayBeRepeated
 	case snd.restore.MayReuseLostKey(p.Created), snd.restore.SeemsToPredate(pay.Issued, p.Created):
 		return errMayPredate(failure)
-	case !snd.restore.MayPredate(pay, p.Created, failure.Code) && !snd.restore.MayRetryLostKey(pay, p.Created):
+	case !snd.restore.MayPredate(pay, p.Created, failure.Code) && !snd.restore.MayRetryLostKey(pay, p.Created) && !snd.retriedAcrossOverride(p):
 		return nil
 	case failure.Code.Retryable():
 		return errThisTry(*failure)
 	}
 	return errMayPredate(failure)
+}
+
+// retriedAcrossOverride reports whether an earlier try of a payment may have had a repeat in the records that an override lost.
+func (snd *Sender) retriedAcrossOverride(p *payment) bool {
+	return (p.Rounds > 1 || p.Status == op.PaymentFailed) && snd.restore.BeforeOverride(p.Created)
 }
 
 // DoubtRefusal is shown each request before it is admitted. A payment that comes with its final refusal, as that of an
@@ -40,7 +45,8 @@ func (snd *Sender) DoubtRefusal(request any) {
 	if !ok || !snd.restore.Restored() || keyed.Refusal == nil || keyed.Refusal.Code.Retryable() {
 		return
 	}
-	if b, ok := keyed.Request.(*op.BindKey); ok && keyed.Refusal.Code == op.Rejected && !snd.Begun(b) && snd.restore.JustResumed(snd.env.Now()) {
+	if b, ok := keyed.Request.(*op.BindKey); ok && keyed.Refusal.Code == op.Rejected && !snd.Begun(b) &&
+		(snd.restore.JustResumed(snd.env.Now()) || b.NoHistory && snd.restore.AwaitsRetries()) {
 		keyed.Refusal = errMayPredate(keyed.Refusal) // An address's server may refuse because it has been paid.
 	}
 	pay, ok := keyed.Request.(*op.Pay)
@@ -119,15 +125,6 @@ func (snd *Sender) doubtPayment(p *payment) (changed bool) {
 	}
 	p.Status = op.PaymentUnknown
 	return true
-}
-
-// shown is the view for a lookup. A failure stands only once the peers have confirmed that no lost state has repeated the payment.
-func (snd *Sender) shown(p *payment) *op.Payment {
-	view := p.view()
-	if view.Status == op.PaymentFailed && snd.restore.Unconfirmed() {
-		view.Status, view.Failure = op.PaymentUnknown, errMayBeRepeated
-	}
-	return view
 }
 
 // payment reads one as the review will leave it, or returns nil.

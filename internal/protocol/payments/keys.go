@@ -44,14 +44,14 @@ func (snd *Sender) bind(b *op.BindKey) *op.Error {
 	if vacantFor(b, stored) {
 		if b.NoHistory && snd.restore.AwaitsRetries() {
 			snd.env.Put(snd.bindingKey(b.Key), doubtedKey[:])
-			return errDoubtedKey
+			return op.ErrDoubtedKey
 		}
 		if owner := snd.env.Get(claimRow(b.Digest, b.Key)); owner != nil {
 			return errClaimed(string(owner))
 		}
 		snd.env.Put(snd.bindingKey(b.Key), slices.Concat(b.Digest[:], b.Salt))
 	} else if digest := [sha256.Size]byte(stored); digest == doubtedKey {
-		return errDoubtedKey
+		return op.ErrDoubtedKey
 	} else if digest != b.Digest && digest != b.Former {
 		return keyReused()
 	}
@@ -85,10 +85,6 @@ func errClaimed(owner string) *op.Error {
 // doubtedKey is the digest of no request.
 var doubtedKey = sha256.Sum256([]byte("a key that a lost state may have used"))
 
-var errDoubtedKey = op.Errorf(op.OutcomeUnknown,
-	"the node has been restored, and the records that it has lost may have paid this key. Give a new payment a new key, and send a history with it "+
-		"until `spliced recover --retries-ended` has been run")
-
 // DoubtKey is shown each request while the shard is halted. Only its key tells the retry of a keysend or of a payment to an
 // address from a new one. So a key that has been answered as unknown stays so after the recovery.
 func (snd *Sender) DoubtKey(request any) {
@@ -102,7 +98,7 @@ func (snd *Sender) DoubtKey(request any) {
 	// A key may have got its preimage or its invoice before a proof came, and no payment yet.
 	if pay, ok := request.(*op.Pay); ok && snd.restore.MayPredateHalt(pay) && !snd.Begun(pay) {
 		p, rival := snd.paymentFor(pay)
-		snd.endUnknown(p, rival, errMayPredate(errDoubtedKey))
+		snd.endUnknown(p, rival, errMayPredate(op.ErrDoubtedKey))
 	}
 }
 

@@ -91,7 +91,7 @@ func (p *payment) final() bool {
 
 func (snd *Sender) getPayment(hash ln.Hash) any {
 	if p := snd.payment(switchkit.HashKey(keyspace.Payments, hash)); p != nil {
-		return snd.cfg.Refusals.WithToken(snd.shown(p))
+		return snd.cfg.Refusals.WithToken(snd.shown(p.view()))
 	}
 	if err := snd.prunedPayment(hash); err != nil {
 		return err

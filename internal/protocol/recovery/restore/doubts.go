@@ -4,15 +4,29 @@ import (
 	"time"
 
 	"harborlane.example/spliced/internal/contract/group"
-	"harborlane.example/spliced/internal/contract/keyspace"
 	"harborlane.example/spliced/internal/contract/op"
+	"harborlane.example/spliced/internal/groupkit/halt"
 	"harborlane.example/spliced/internal/protocol/switchkit"
 )
 
 // This file has the questions that payments and invoices ask. Each answer is no on a shard that was never restored.
 
-// Restored reports whether the shard has ever been.
-func (rv *Reviewer) Restored() bool { return rv.review != nil }
+// Restored reports whether the shard has ever been, or has lately had an override.
+func (rv *Reviewer) Restored() bool { return rv.review != nil || rv.override.Recent(rv.env) }
+
+// BeforeOverride reports whether a date is before a recent override, whose lost records may have gone on from it.
+func (rv *Reviewer) BeforeOverride(date time.Time) bool {
+	return rv.override.Recent(rv.env) && !date.After(rv.override.At)
+}
+
+// DoubtsFailure reports whether a payment that failed at that time must not be shown so, though no peer has proved a loss.
+// Only the peer that carried a repeat could, and it may stay away.
+func (rv *Reviewer) DoubtsFailure(ended time.Time) bool {
+	return rv.Unconfirmed() || rv.BeforeOverride(ended)
+}
+
+// DoubtsFailures reports whether DoubtsFailure holds for any time.
+func (rv *Reviewer) DoubtsFailures() bool { return rv.DoubtsFailure(time.Time{}) }
 
 // Inherits reports whether a record of that date may be from before this run of the shard.
 func (rv *Reviewer) Inherits(created time.Time) bool {
@@ -98,10 +112,10 @@ const (
 func (rv *Reviewer) MayPredate(pay *op.Pay, begun time.Time, failure op.Code) bool {
 	r, date := rv.review, time.Unix(pay.Issued, 0)
 	switch {
-	case r == nil || pay.Issued == 0:
-		return false
 	case pay.NoHistory && rv.AwaitsRetries():
 		return true
+	case r == nil || pay.Issued == 0:
+		return false
 	case rv.Forgetful() && date.Sub(begun) > usualSkew:
 		return true
 	case failure == op.Rejected:
@@ -116,12 +130,9 @@ func (rv *Reviewer) SeemsToPredate(issued int64, begun time.Time) bool {
 	return rv.review != nil && date.Sub(begun) > usualSkew && date.Sub(rv.review.restoredBy()) <= payeeClockSlack
 }
 
-// forgetfulFor is how long after a restore a missing record is not taken to mean that nothing happened.
-const forgetfulFor = 30 * 24 * time.Hour
-
 // Forgetful reports whether a restore is so recent that a missing record proves nothing.
 func (rv *Reviewer) Forgetful() bool {
-	return rv.review != nil && rv.env.Now().Sub(rv.review.restoredBy()) < forgetfulFor
+	return rv.review != nil && rv.env.Now().Sub(rv.review.restoredBy()) < halt.ForgetfulFor
 }
 
 // Missing returns the answer for a payment or an invoice of which there is no record.
@@ -132,7 +143,7 @@ func (rv *Reviewer) Missing(field, message string) *op.Error {
 	if rv.Unconfirmed() {
 		return errUnheard
 	}
-	if o := switchkit.Load[lastOverride](rv.env, []byte(keyspace.LastOverride)); o != nil && rv.env.Now().Sub(o.At).Abs() < forgetfulFor {
+	if rv.override.Recent(rv.env) {
 		return errOverridden
 	}
 	return &op.Error{Code: op.NotFound, Field: field, Message: message}

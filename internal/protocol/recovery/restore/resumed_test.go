@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"harborlane.example/spliced/internal/base/codec"
 	"harborlane.example/spliced/internal/base/format"
 	"harborlane.example/spliced/internal/base/ln"
 	"harborlane.example/spliced/internal/contract/op"
@@ -174,9 +175,21 @@ func TestAFailureThatTheLostPhoneMayHaveRetriedIsUnknownUntilTheHubAgrees(t *tes
 	s.payer.Wire.Cut()
 	require.Equal(t, "failed", s.ask(s.payer, s.pay))
 	s.payer.ResumeOpen(s.payer.Backup())
+	listed := func(status op.PaymentStatus) int {
+		return len(s.payer.Shard().Ask(&op.ListRows{Table: op.PaymentTable, Limit: 10, Filter: op.Filter{Status: string(status)}}).(*op.Rows).Rows)
+	}
+	inHistory := func() op.PaymentStatus {
+		history := &op.Timeline{Indexing: true}
+		for history.Indexing {
+			history = s.payer.Shard().Ask(&op.ReadTimeline{Limit: 10}).(*op.Timeline)
+		}
+		return codec.Stored[op.Payment](history.Payments.Rows[0].Value).Status
+	}
 	require.Equal(t, "unknown", s.payment())
+	require.Equal(t, []any{0, 1, op.PaymentUnknown}, []any{listed(op.PaymentFailed), listed(op.PaymentUnknown), inHistory()})
 	s.Heal()
 	require.Equal(t, "failed", s.payment())
+	require.Equal(t, []any{1, 0, op.PaymentFailed}, []any{listed(op.PaymentFailed), listed(op.PaymentUnknown), inHistory()})
 }
 
 func TestAnUnpaidInvoiceExpiresOnceTheHubAgrees(t *testing.T) {

@@ -29,11 +29,12 @@ var (
 
 // Reviewer dates a shard's last restore, and goes through the records from before it.
 type Reviewer struct {
-	env    group.Env
-	shard  *switchkit.Shard
-	tables Tables
-	outset outset
-	files  *lastCopy
+	env      group.Env
+	shard    *switchkit.Shard
+	tables   Tables
+	outset   outset
+	files    *lastCopy
+	override *halt.Override
 	// copied and resumed are as their methods say.
 	copied, resumed bool
 	// newest is zero unless this run began unconfirmed. No row that it began with is later, whatever the lost device's clock said.
@@ -54,7 +55,7 @@ type Tables struct {
 
 // New must be followed by Start.
 func New(shard *switchkit.Shard) *Reviewer {
-	return &Reviewer{env: shard.Env, shard: shard, files: &lastCopy{}}
+	return &Reviewer{env: shard.Env, shard: shard, files: &lastCopy{}, override: &halt.Override{}}
 }
 
 // Outdated is the letter that has every shard begin a review.
@@ -83,17 +84,11 @@ type lastCopy struct {
 	Awaited []ln.ShortID `cbor:"3,keyasint,omitempty"`
 }
 
-// lastOverride is stored under keyspace.LastOverride. An override may have lost nothing, so it changes no status. But a record that is missing proves nothing after one.
-type lastOverride struct {
-	At time.Time `cbor:"1,keyasint,omitzero"`
-}
-
 // Start takes the first expiry of an open invoice, and an imprint that changes when the node's one disk has been copied.
 func (rv *Reviewer) Start(tables Tables, imprint uint64, nextExpiry time.Time) {
 	rv.tables = tables
-	if halt.Overruled(rv.env) {
-		rv.env.Put([]byte(keyspace.LastOverride), codec.Marshal(&lastOverride{rv.env.Now()}))
-	}
+	halt.Overruled(rv.env)
+	rv.override = halt.LastOverride(rv.env)
 	rv.files = cmp.Or(switchkit.Load[lastCopy](rv.env, []byte(keyspace.LastCopy)), rv.files)
 	if rv.copied = rv.files.Imprint != imprint; rv.copied {
 		rv.files.Imprint, rv.files.FirstExpiry = imprint, group.Sooner(nextExpiry, switchkit.ExpiryTime(rv.env.Now()))

@@ -13,12 +13,10 @@ import (
 func init() {
 	codec.Register(codec.Messages{334: &Outdated{}})
 	keyspace.Declare(keyspace.Review, new(review))
-	keyspace.Declare(keyspace.LastOverride, new(lastOverride))
 	keyspace.Declare(keyspace.LastCopy, new(lastCopy))
 	// These rows concern all of a shard's slots, and are joined when two shards become one.
 	keyspace.DeclareMerger(keyspace.Review, keyspace.MergerOf((*review).merge))
 	keyspace.DeclareMerger(keyspace.LastCopy, keyspace.MergerOf((*lastCopy).merge))
-	keyspace.DeclareMerger(keyspace.LastOverride, keyspace.MergerOf((*lastOverride).merge))
 }
 
 // merge takes only two that give their channels the same epoch.
@@ -41,12 +39,5 @@ func (r *review) merge(other *review) error {
 
 func (c *lastCopy) merge(other *lastCopy) error {
 	c.FirstExpiry = group.Sooner(c.FirstExpiry, other.FirstExpiry)
-	return nil
-}
-
-func (o *lastOverride) merge(other *lastOverride) error {
-	if other.At.After(o.At) {
-		o.At = other.At
-	}
 	return nil
 }
