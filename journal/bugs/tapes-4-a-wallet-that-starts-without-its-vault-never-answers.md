@@ -1,6 +1,6 @@
 # tapes-4: a wallet that starts without its vault never answers the repeat of a call that has succeeded
 
-**Open.** Found by the model that tested the clients and recorded their calls, on the real programs. Its script is `internal/lab/openbugs/scripts/testdata/tapes-4.py`, which `TestOpenBugScripts/tapes-4` plays.
+Found by the model that tested the clients and recorded their calls, on the real programs. Its script is [tapes-4.py](scripts/tapes-4.py).
 
 **Rank 4,** though the call hangs for as long as the outage lasts. It takes one ordinary fault, and simply starting the app with no network is enough. No money is lost.
 
@@ -13,4 +13,9 @@ A new payment is refused as `unavailable` in 10 to 15 s, and `GetPayment` says `
 
 **Cause.** `gate.admitCall` (`internal/keeper/shipping/door.go`) passes a keyed call on with a `Refusal`, and lets the answer out only if it is that refusal. A stored outcome goes to `classifyAnswer` (`class.go`) as `ahead` or `binding`. `gate.hold` gives it the journal's newest record, which the start itself has written and the vault cannot acknowledge, so `mayLeave` keeps it.
 
-**Lead for a fix.** An answer to a call that was passed on with a refusal has changed nothing, so give it the class `read`, as `GetPayment` has. If it must not show what the vault lacks, hold it only for the record that ended the call. Bound any other held answer too, since `g.held` and `g.open` grow with each retry.
+**Fix.** A detached wallet answers a repeat at once. To class it as a read would have shown a withdrawal or an invoice that the vault lacks, which a restore then loses.
+So the journal stores the last record behind a binding answer, peer message or first broadcast (format 10). If the vault has that, the repeat gets its outcome, and otherwise a prompt `no_answer`. A payment's success is always shown.
+
+**Test.** `TestWithoutItsVaultAPhoneAnswersARepeatOnlyWithWhatTheVaultHas`.
+
+**Cost.** One such effect that the vault lacks gives `no_answer` to the repeats of other calls too, until the vault is back.

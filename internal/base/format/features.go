@@ -49,6 +49,8 @@ const (
 	EnrolmentChecksum Feature = 10
 	// WithheldWithdrawals is op.Withdrawal.Withheld.
 	WithheldWithdrawals Feature = 10
+	// PromisedRecords stores the last record that a repeated call's answer could rest on.
+	PromisedRecords Feature = 10
 )
 
 // The tower.

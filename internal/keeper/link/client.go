@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net"
 	"sync"
+	"sync/atomic"
 
 	"harborlane.example/spliced/internal/bolt/noise"
 	"harborlane.example/spliced/internal/crypto/curve"
@@ -39,6 +40,8 @@ type Conn struct {
 	// life ends, with its cause, when the connection does.
 	life context.Context
 	end  context.CancelCauseFunc
+	// took is the time of the last call that a Dialer has made on it.
+	took atomic.Int64
 }
 
 // Dial connects and shakes hands. ctx bounds only that.
@@ -117,6 +120,10 @@ func (c *Conn) Call(ctx context.Context, request any) (any, error) {
 	if err != nil {
 		return nil, err
 	}
+	return c.call(ctx, frame)
+}
+
+func (c *Conn) call(ctx context.Context, frame [][]byte) (any, error) {
 	defer c.failWith(ctx)()
 	select {
 	case answer := <-c.send(frame):
@@ -156,6 +163,11 @@ type Caller interface {
 // Ask is Call for a request whose answer is an *A.
 func Ask[A any](ctx context.Context, c Caller, request any) (*A, error) {
 	answer, err := c.Call(ctx, request)
+	return As[A](request, answer, err)
+}
+
+// As takes the end of a call whose answer is an *A.
+func As[A any](request, answer any, err error) (*A, error) {
 	if err != nil {
 		return nil, err
 	}

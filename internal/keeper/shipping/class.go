@@ -33,6 +33,8 @@ type effect struct {
 	run    func()
 	call   *group.Call
 	answer any
+	// repeat marks the answer to a call that was passed on with a refusal, and so has begun nothing.
+	repeat bool
 	// toPeer keeps it behind the earlier ones of its kind.
 	toPeer bool
 	usage
@@ -44,6 +46,11 @@ type effect struct {
 	noted bool
 	// seq is the record that it rests on, and shows the last with a binding effect before a read.
 	seq, shows uint64
+}
+
+// promises reports whether a repeated call could tell of what the effect binds the node to.
+func (e *effect) promises() bool {
+	return e.class == binding && !e.repeat && (e.call != nil || e.toPeer || e.txid != nil)
 }
 
 // usage is what effects take of the window.

@@ -151,9 +151,19 @@ func (g *gate) admitCall(c waitingCall) (_ *group.Call, until time.Time) {
 		}
 		g.pruned = g.pruned || frees
 		e := classifyAnswer(request, answer)
-		e.call, e.answer = c.Call, answer
+		e.call, e.answer, e.repeat = c.Call, answer, refusal != nil
 		g.emitted = append(g.emitted, e)
 	}}, until
+}
+
+var errUnacknowledged = op.Errorf(op.NoAnswer, "the vault is out of reach, and may lack this request's outcome; repeat the call once it answers")
+
+// answerWithoutVault is for a repeat, which would otherwise wait out the outage behind records that are not its own.
+func (g *gate) answerWithoutVault(e *effect) any {
+	if e.class == binding && g.journal.promised > g.journal.acked.Seq {
+		return errUnacknowledged
+	}
+	return e.answer
 }
 
 // binds reports whether a request only readies a key. The keyed call that follows it has the last word.

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"harborlane.example/spliced/internal/base/format"
 	"harborlane.example/spliced/internal/cluster/store"
 	"harborlane.example/spliced/internal/contract/group"
 	"harborlane.example/spliced/internal/contract/op"
@@ -188,6 +189,9 @@ func (g *gate) hold() {
 		if e.txid != nil && s.state != Superseded {
 			e.seq = g.journal.firstBroadcast(e.txid)
 		}
+		if e.promises() {
+			g.journal.promised = max(g.journal.promised, e.seq)
+		}
 		s.active = s.active || e.toPeer && e.class == ahead && seq > g.journal.acked.Seq
 		g.held = append(g.held, e)
 	}
@@ -209,6 +213,8 @@ func (g *gate) release() (released bool) {
 			if e.call != nil {
 				e.call.Reply(errMoved)
 			}
+		case e.repeat && s.state == Detached && e.class != read:
+			e.call.Reply(g.answerWithoutVault(&e))
 		case e.toPeer && blocked || !g.mayLeave(&e):
 			blocked = blocked || e.toPeer
 			return false
@@ -251,6 +257,9 @@ func (g *gate) mayLeave(e *effect) bool {
 func (g *gate) trim(recorded, released bool) (wake time.Time) {
 	s := g.shipper
 	p := progress{Claim: s.cfg.Claim.ID, Acked: g.journal.acked, Superseded: s.state == Superseded, HubHeard: s.hubHeard, Whole: s.acked.protected, Checked: true}
+	if format.Has(format.PromisedRecords) {
+		p.Promised = g.journal.promised
+	}
 	switch {
 	case p == g.journal.stored:
 		g.trimAt = time.Time{}

@@ -50,7 +50,7 @@ func (s script) Step(events []any) (never time.Time) {
 		case *group.Call:
 			switch keyed, ok := e.Request.(*op.Keyed); {
 			case ok && reflect.DeepEqual(keyed.Request, &op.Pay{Key: underWay}):
-			case ok && keyed.Refusal != nil:
+			case ok && keyed.Refusal != nil && !reflect.DeepEqual(keyed.Request, &op.Withdraw{Key: carriedOut}):
 				e.Reply(&op.Refused{Error: keyed.Refusal})
 			case s.device.handle != nil:
 				s.device.handle(s.env, e.Request)

@@ -1,6 +1,7 @@
 package shipping
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
 	"slices"
@@ -52,6 +53,8 @@ type progress struct {
 	Whole bool `cbor:"5,keyasint,omitzero"`
 	// Checked is false in format 9, where Whole could hide a hole, and Superseded stand for ErrOccupied.
 	Checked bool `cbor:"6,keyasint,omitzero"`
+	// Promised is the journal's promised, or zero if that is not known.
+	Promised uint64 `cbor:"17,keyasint,omitzero"`
 }
 
 // item is a record or a slice of rows on its way to the vault.
@@ -80,6 +83,8 @@ type journal struct {
 	first, last position
 	// acked may be ahead of the stored one.
 	acked position
+	// promised is the last record behind an effect that promises.
+	promised uint64
 }
 
 // load returns the stored records. Rows of another claim come from a backup, or from before a move to another vault.
@@ -98,6 +103,7 @@ func (j *journal) load(env group.Env, claim ClaimID) (items []*item) {
 		items = append(items, &item{group: env.Self(), writes: slices.Clone(codec.Stored[record](value).Writes), at: j.last})
 		return true
 	})
+	j.promised = cmp.Or(j.stored.Promised, j.last.Seq)
 	return items
 }
 

@@ -96,34 +96,17 @@ func (c *Client) keep(as curve.Scalar, conn *link.Conn) (taken <-chan struct{}) 
 	return c.idle[as].taken
 }
 
-// call tries any kept connection first. That may have died unnoticed while the phone slept, so it gets little time.
-// It returns the connection that has brought a Report, or nil.
+// call returns the connection that has brought a Report, or nil.
 func (c *Client) call(ctx context.Context, kept *link.Conn, as curve.Scalar, u *Update) (*link.Conn, *Report, error) {
-	const keptWithin = 1500 * time.Millisecond
-	if kept != nil {
-		brief, cancel := context.WithTimeout(ctx, keptWithin)
-		defer cancel()
-		conn, report, err := ask(brief, kept, u)
-		if _, refused := errors.AsType[*link.Refusal](err); err == nil || refused {
-			return conn, report, err
-		}
-	}
 	dialer := c.dialer
 	dialer.Secret = as
-	conn, err := dialer.Dial(ctx)
-	if err != nil {
-		return nil, nil, err
-	}
-	return ask(ctx, conn, u)
-}
-
-func ask(ctx context.Context, conn *link.Conn, u *Update) (*link.Conn, *Report, error) {
-	report, err := link.Ask[Report](ctx, conn, u)
-	if err != nil {
+	conn, answer, err := dialer.Call(ctx, kept, u)
+	report, err := link.As[Report](u, answer, err)
+	if err != nil && conn != nil {
 		conn.Close()
-		return nil, nil, err
+		conn = nil
 	}
-	return conn, report, nil
+	return conn, report, err
 }
 
 // Close ends the calls in flight, and returns once no done can run any more.

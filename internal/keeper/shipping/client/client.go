@@ -3,6 +3,7 @@ package client
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"sync"
 	"time"
@@ -40,16 +41,45 @@ func New(dialer link.Dialer) *Client {
 }
 
 // Call implements link.Caller.
-func (c *Client) Call(ctx context.Context, request any) (any, error) {
-	timeout := shipping.CallTimeout
+func (c *Client) Call(ctx context.Context, request any) (answer any, err error) {
 	if _, reads := request.(*vault.Read); reads {
-		timeout = readTimeout
+		answer, err = c.read(ctx, request)
+	} else {
+		answer, err = c.call(ctx, request)
 	}
-	ctx, cancel := context.WithTimeout(ctx, timeout)
+	if _, refused := errors.AsType[*link.Refusal](err); err != nil && !refused {
+		err = fmt.Errorf("cannot reach the vault at %s: %w", c.dialer.Address.Host, err)
+	}
+	return answer, err
+}
+
+func (c *Client) call(ctx context.Context, request any) (any, error) {
+	ctx, cancel := context.WithTimeout(ctx, shipping.CallTimeout)
+	defer cancel()
+	defer context.AfterFunc(c.life, cancel)()
+	c.mu.Lock()
+	kept := c.conn
+	c.mu.Unlock()
+	conn, answer, err := c.dialer.Call(ctx, kept, request)
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	switch {
+	case conn == nil || conn == kept:
+	case c.conn != kept || c.life.Err() != nil: // Another call has dialled meanwhile.
+		conn.Close()
+	default:
+		c.conn = conn
+	}
+	return answer, err
+}
+
+// read is not repeated, since its answer is long and waits behind others.
+func (c *Client) read(ctx context.Context, request any) (any, error) {
+	ctx, cancel := context.WithTimeout(ctx, readTimeout)
 	defer cancel()
 	conn, err := c.connect(ctx)
 	if err != nil {
-		return nil, fmt.Errorf("cannot reach the vault at %s: %w", c.dialer.Address.Host, err)
+		return nil, err
 	}
 	return conn.Call(ctx, request)
 }

@@ -58,21 +58,22 @@ func (k *Keeper) mac(mark []byte) []byte {
 	return h.Sum(nil)
 }
 
-func (k *Keeper) call(ctx context.Context, request any) (answer *vault.Mark, err error) {
-	if k.conn == nil {
-		if k.conn, err = k.dialer.Dial(ctx); err != nil {
-			return nil, err
-		}
-	}
-	answer, err = link.Ask[vault.Mark](ctx, k.conn, request)
+func (k *Keeper) call(ctx context.Context, request any) (*vault.Mark, error) {
+	answer, err := k.send(ctx, request)
 	if errors.Is(err, link.NotEnrolled) {
-		if _, err = k.conn.Call(ctx, &vault.Enrol{Token: k.token}); err == nil {
-			answer, err = link.Ask[vault.Mark](ctx, k.conn, request)
+		if _, err = k.send(ctx, &vault.Enrol{Token: k.token}); err == nil {
+			answer, err = k.send(ctx, request)
 		}
 	}
+	mark, err := link.As[vault.Mark](request, answer, err)
 	if err != nil {
 		k.Close()
 	}
+	return mark, err
+}
+
+func (k *Keeper) send(ctx context.Context, request any) (answer any, err error) {
+	k.conn, answer, err = k.dialer.Call(ctx, k.conn, request)
 	return answer, err
 }
 
