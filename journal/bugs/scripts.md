@@ -49,4 +49,4 @@ With a plain peer claims-1 held, but its output showed a fee that 0.5.0 did not 
 
 The graph looks up each new channel's funding once, within a second of learning of it. If a splice has just spent that funding, and the graph has not read the block yet, the spend has no known height and the channel goes at once.
 It is then missing until the splice is announced, like a channel that was spliced while the node was off. The cause is from reading `graph/spends.go`.
-With three scenes on one core, the channel was lost in 1 of 40 on a4ece649, and in 4 of 60 on 0.5.0. It is not fixed.
+With three scenes on one core, the channel was lost in 1 of 40 on a4ece649, and in 4 of 60 on 0.5.0. It is [fixed](scripts-2-a-spliced-channel-leaves-the-graph.md).

@@ -67,6 +67,9 @@ func (f *file) read(ctx context.Context) error {
 		if c.Chain != f.chain {
 			return errOtherChain
 		}
+		for i := range c.Records {
+			c.Records[i].provenance = fromFile
+		}
 		f.store.PutAll(c.Records, f.origin)
 		f.size += int64(size)
 		if c.Synced {

@@ -17,6 +17,14 @@ const (
 	pruneEvery = 10 * time.Minute
 )
 
+// provenance says how long ago a channel's funding may last have been seen unspent.
+type provenance uint8
+
+const (
+	fromNetwork provenance = iota
+	fromFile
+)
+
 // watchChain finds the spends of fundings in each new block. A channel may have been spent in a block that
 // passed before it was added, so each is also looked up once, afterwards.
 func (g *Graph) watchChain() {
@@ -78,10 +86,12 @@ func (s *store) Unchecked(height int32) (ids []ln.ShortID, fundings []wire.OutPo
 	return ids, fundings
 }
 
-// Checked takes the chain's word on a funding, as of a height or later. A channel that was spent at an unknown height goes at once.
+// Checked takes the chain's word on a funding, as of a height or later. The spend of one that was verified just now is recent,
+// and may be a splice. A channel from the file may have closed long ago, and goes at once.
 func (s *store) Checked(id ln.ShortID, unspent bool, height int32) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	provenance := s.unchecked[id]
 	delete(s.unchecked, id)
 	if unspent {
 		if c := s.channels[id]; c != nil && c.spentAt != 0 && c.spentAt <= height { // A reorg has undone what the file says.
@@ -91,7 +101,9 @@ func (s *store) Checked(id ln.ShortID, unspent bool, height int32) {
 		return
 	}
 	s.closed.add(id)
-	if c := s.channels[id]; c != nil && c.spentAt == 0 {
+	if provenance == fromNetwork {
+		s.spend(id, height, newOrigin())
+	} else if c := s.channels[id]; c != nil && c.spentAt == 0 {
 		s.remove(c)
 	}
 }

@@ -64,14 +64,14 @@ type store struct {
 	nodes     map[ln.NodeID]*node
 	sequence  sequence
 	deferred  map[*message]struct{} // changed too often, and not yet published
-	unchecked map[ln.ShortID]struct{}
+	unchecked map[ln.ShortID]provenance
 	closed    recentIDs
 }
 
 func newStore(cfg *Config, routes *route.Graph) *store {
 	return &store{
 		cfg: cfg, routes: routes, channels: map[ln.ShortID]*channel{}, byFunding: map[wire.OutPoint]*channel{},
-		nodes: map[ln.NodeID]*node{}, deferred: map[*message]struct{}{}, unchecked: map[ln.ShortID]struct{}{},
+		nodes: map[ln.NodeID]*node{}, deferred: map[*message]struct{}{}, unchecked: map[ln.ShortID]provenance{},
 	}
 }
 
@@ -97,6 +97,8 @@ type record struct {
 	Capacity ln.Sat        `cbor:"3,keyasint,omitzero"`
 	// SpentAt does too. The announcement is then repeated when its funding is spent.
 	SpentAt int32 `cbor:"4,keyasint,omitzero"`
+
+	provenance provenance
 }
 
 // Put reports whether a record was news. decoded is its message.
@@ -185,7 +187,7 @@ func (s *store) addChannel(m *lnwire.ChannelAnnouncement, r record, from origin)
 	}
 	at, _ := slices.BinarySearch(s.ids, c.id)
 	s.ids = slices.Insert(s.ids, at, c.id)
-	s.channels[c.id], s.byFunding[c.funding], s.unchecked[c.id] = c, c, struct{}{}
+	s.channels[c.id], s.byFunding[c.funding], s.unchecked[c.id] = c, c, r.provenance
 	s.change(&c.announcement, r.Message, 0, from)
 }
 

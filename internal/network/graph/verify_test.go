@@ -8,6 +8,7 @@ import (
 
 	"harborlane.example/spliced/internal/base/ln"
 	"harborlane.example/spliced/internal/bolt/lnwire"
+	"harborlane.example/spliced/internal/chain"
 	"harborlane.example/spliced/internal/network/graph/graphtest"
 	"harborlane.example/spliced/internal/network/route"
 )
@@ -111,6 +112,25 @@ func TestASpentChannelStaysFor72BlocksUnlessAReorgRevivesIt(t *testing.T) {
 		w.mine()
 		require.Equal(w, []ln.ShortID{channels[1].ID}, idsOf(g))
 		require.Equal(w, 2, g.Status().Nodes)
+	})
+}
+
+func TestAChannelThatIsSpentJustAfterItWasVerifiedHasTheUsualGrace(t *testing.T) {
+	inWorld(t, func(w *world) {
+		g, channels := w.start(), w.line(1)
+		connect(g, alice).say(channels[0].Gossip(time.Now())...)
+		for len(idsOf(g)) == 0 {
+			w.wait(time.Millisecond)
+		}
+		w.locked(func() { w.outputs[fundingOf(channels[0].ID)] = chain.Output{} }) // The server has the block before the graph.
+		w.wait(time.Minute)
+		w.mine(channels[0])
+		for range spentDepth - 1 {
+			w.mine()
+		}
+		require.Len(w, idsOf(g), 1)
+		w.mine()
+		require.Empty(w, idsOf(g))
 	})
 }
 
