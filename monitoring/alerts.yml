@@ -28,6 +28,11 @@ groups:
         for: 15m
         labels: { severity: warn }
         annotations: { summary: "Some groups have fewer replicas than they should" }
+      - alert: SplicedThreeReplicas
+        expr: max by (job) (spliced_cluster_replicas) == 3
+        for: 1h
+        labels: { severity: warn }
+        annotations: { summary: "A restart beside one dead machine can stop the hub" }
       - alert: SplicedZoneHoldsMajority
         expr: min by (job) (spliced_groups_zone_majority) > 0
         for: 15m
@@ -127,6 +132,11 @@ groups:
         for: 2h
         labels: { severity: warn }
         annotations: { summary: "The wallet has no free coin" }
+      - alert: SplicedSurplusUnswept
+        expr: max by (job) (spliced_wallet_surplus_sat) > 0
+        for: 2h
+        labels: { severity: warn }
+        annotations: { summary: "Money for cold storage has stayed in the wallet for two hours" }
       - alert: SplicedSettlementStuck
         expr: max by (job) (spliced_settlement_age_seconds{stage="preparing"}) > 1800 or max by (job) (spliced_settlement_age_seconds{stage="unconfirmed"}) > 10800
         for: 5m
@@ -193,6 +203,11 @@ groups:
         expr: spliced_certificate_left_seconds < 14 * 86400
         labels: { severity: warn }
         annotations: { summary: "The API's certificate expires within two weeks" }
+      - alert: SplicedCertificateUnusable
+        expr: spliced_certificate_unusable == 1
+        for: 5m
+        labels: { severity: page }
+        annotations: { summary: "A machine cannot use its certificate's files, and could not start again" }
       - alert: SplicedFiguresMissing
         expr: count by (job) (spliced_build_info) unless on (job) spliced_census_age_seconds < 300
         for: 5m

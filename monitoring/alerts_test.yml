@@ -50,6 +50,9 @@ tests:
       - { series: 'spliced_groups_damaged{job="spliced",instance="a"}', values: 0x60 1x180 }
       - { series: 'spliced_webhook_failing_seconds{job="spliced",instance="a"}', values: 60x60 0+60x180 }
       - { series: 'spliced_certificate_left_seconds{job="spliced",instance="a"}', values: 1215000-60x240 }
+      - { series: 'spliced_certificate_unusable{job="spliced",instance="a"}', values: 0x60 1x180 }
+      - { series: 'spliced_wallet_surplus_sat{job="spliced",instance="a"}', values: 0x60 900000x180 }
+      - { series: 'spliced_cluster_replicas{job="spliced",instance="a"}', values: 4x60 3x180 }
       - { series: 'spliced_groups_backfilling{job="spliced",instance="a"}', values: 0x30 4x210 }
       - { series: 'spliced_backfilled_bytes_total{job="spliced",instance="a"}', values: 0+1000x60 60000x180 }
       - { series: 'process_start_time_seconds{job="spliced",instance="a"}', values: 1x30 2x30 3+1x180 }
@@ -59,7 +62,7 @@ tests:
         exp_samples: [{ labels: "{}", value: 0 }]
       - expr: count(count by (alertname) (ALERTS{alertstate="firing"}))
         eval_time: 230m
-        exp_samples: [{ labels: "{}", value: 37 }]
+        exp_samples: [{ labels: "{}", value: 40 }]
   # One machine is cut off, and then the leader that the others know commits nothing.
   - interval: 1m
     input_series:

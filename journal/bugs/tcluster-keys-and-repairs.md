@@ -18,10 +18,9 @@ A table that has been located is no longer reported, and the test takes 12 s (`T
 
 **Smaller ones.** The scrubber took a deleted table for one that a compaction had replaced (`TestATableThatHasBeenDeletedIsFoundAndCutOut`). A damaged label was neither reported nor written again, and stopped the next start (`TestTheLabelIsWrittenAgainOnlyIfItIsDamaged`).
 
-## tcluster-4, open: splice records of a token with no limit
+## tcluster-4
 
-Found by reading. Since a revocation cancels a token's queued splices, each splice of a named token stores an outflow. `reviewOutflows` ends those, and for a token that never meets a limit only `ListTokens` calls it.
-So a revocation looks up every splice that the token has made since the last listing. It costs only time, and has no test.
+It has [its own entry](tcluster-4-a-revocation-slows-with-each-splice.md).
 
 ## tlast-2, narrowed: a damaged footer stops a start
 

@@ -84,7 +84,7 @@ func (c *auditedCall) begin(ctx context.Context, named *op.Token) (err error) {
 	}
 	begun, err := c.node.BeginCall(ctx, begin)
 	if failure, ok := errors.AsType[*op.Error](err); ok && failure.Code == op.LimitExceeded {
-		if freed, unreviewed := reviewOutflows(ctx, c.node, named.Name); unreviewed != nil {
+		if freed, unreviewed := reviewOutflows(ctx, c.node, named.Name, time.Now()); unreviewed != nil {
 			return op.Errorf(op.NoAnswer, "the token's earlier payments cannot be looked up now: %v", unreviewed)
 		} else if freed {
 			begun, err = c.node.BeginCall(ctx, begin)

@@ -17,9 +17,14 @@ type Client = splicedv1connect.NodeServiceClient
 // NewClient returns a client for the node at url. For https it trusts roots, or the system's if nil.
 // It uses no proxy and follows no redirect, so the token goes only where it was sent.
 func NewClient(url, token string, roots *x509.CertPool, options ...connect.ClientOption) Client {
+	return NewTLSClient(url, token, &tls.Config{RootCAs: roots}, options...)
+}
+
+// NewTLSClient is NewClient for a caller that says more of the certificate to expect.
+func NewTLSClient(url, token string, settings *tls.Config, options ...connect.ClientOption) Client {
 	// Only a ping tells a machine that is frozen or out of reach from a stream that has nothing to say.
 	pings := &http.HTTP2Config{SendPingTimeout: AnswerTimeout, PingTimeout: AnswerTimeout}
-	return clientOver(&http.Transport{TLSClientConfig: &tls.Config{RootCAs: roots}, HTTP2: pings}, url, token, options...)
+	return clientOver(&http.Transport{TLSClientConfig: settings.Clone(), HTTP2: pings}, url, token, options...)
 }
 
 func clientOver(transport *http.Transport, url, token string, options ...connect.ClientOption) Client {

@@ -41,15 +41,36 @@ func spliceOutflow(ctx context.Context, n *node.Node, key, channel string) (*op.
 	return &op.Outflow{Key: key, Channel: alias.String()}, p.err
 }
 
-// outflowReview finds out which of the charges that are due to lapse may. It runs only when their sum matters.
+// outflowReview finds out which of the charges that are due to lapse may.
 type outflowReview struct {
 	node *node.Node
 	// splices has those of each channel that has been asked about.
 	splices map[string]*op.Splices
 }
 
+// reviewEvery bounds the finished splices that a revocation must look up, since no limit has an unlimited token's reviewed.
+const reviewEvery = time.Hour
+
+// ReviewOutflows forgets those that have ended, while this machine leads the control group. It returns when ctx ends.
+func ReviewOutflows(ctx context.Context, n *node.Node) { keepReviewing(ctx, n, time.Tick(reviewEvery)) }
+
+func keepReviewing(ctx context.Context, n *node.Node, ticks <-chan time.Time) {
+	for {
+		select {
+		case now := <-ticks:
+			if n.LeadsControl() {
+				round, cancel := context.WithTimeout(ctx, reviewEvery)
+				_, _ = reviewOutflows(round, n, "", now) // The next round takes up what this one leaves.
+				cancel()
+			}
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
 // reviewOutflows takes a token's name, or none for all tokens. It reports whether any has ended.
-func reviewOutflows(ctx context.Context, n *node.Node, token string) (freed bool, _ error) {
+func reviewOutflows(ctx context.Context, n *node.Node, token string, now time.Time) (freed bool, _ error) {
 	review := outflowReview{n, map[string]*op.Splices{}}
 	for page := (node.Page{Size: MaxPageSize}); ; {
 		list, err := n.Outflows(ctx, page)
@@ -58,7 +79,7 @@ func reviewOutflows(ctx context.Context, n *node.Node, token string) (freed bool
 		}
 		var ended []op.Outflow
 		for _, o := range list.Items {
-			if (token == "" || o.Token == token) && time.Since(o.Since).Abs() >= tokens.Window && review.hasEnded(ctx, &o) {
+			if (token == "" || o.Token == token) && now.Sub(o.Since).Abs() >= tokens.Window && review.hasEnded(ctx, &o) {
 				ended = append(ended, o)
 			}
 		}

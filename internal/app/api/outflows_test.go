@@ -7,8 +7,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"harborlane.example/spliced/internal/app/node"
 	"harborlane.example/spliced/internal/base/ln"
 	"harborlane.example/spliced/internal/contract/op"
+	"harborlane.example/spliced/internal/groups/control/tokens"
 	pb "harborlane.example/spliced/proto/spliced/v1"
 )
 
@@ -36,4 +38,25 @@ func TestASplicesChargeHasTheIDOfFormat7HoweverItsChannelIsNamed(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, former[:], id)
 	}
+}
+
+func TestEndedOutflowsAreForgottenWithNoListing(t *testing.T) {
+	_, n := startHub(t)
+	payer, err := n.CreateToken(t.Context(), &op.CreateToken{Token: op.Token{Name: "payer", Methods: []string{"Keysend"}, Unlimited: true}})
+	require.NoError(t, err)
+	record := op.AuditRecord{ID: 1, At: n.AuditDate(), Token: "payer", Method: "Keysend", Charge: []byte{1}}
+	_, err = n.BeginCall(t.Context(), &op.BeginCall{Nonce: payer.Nonce, Record: record, Outflow: &op.Outflow{Key: "k"}})
+	require.NoError(t, err)
+	ticks := make(chan time.Time)
+	go keepReviewing(t.Context(), n, ticks)
+	leftAfter := func(wait time.Duration) []op.Outflow {
+		for range 2 { // The second is taken once the first round is over.
+			ticks <- time.Now().Add(wait)
+		}
+		list, err := n.Outflows(t.Context(), node.Page{Size: 10})
+		require.NoError(t, err)
+		return list.Items
+	}
+	require.Len(t, leftAfter(reviewEvery), 1)
+	require.Empty(t, leftAfter(2*tokens.Window))
 }

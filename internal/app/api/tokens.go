@@ -115,7 +115,7 @@ func (s *service) RevokeToken(ctx context.Context, r *pb.RevokeTokenRequest) (*p
 }
 
 func (s *service) ListTokens(ctx context.Context, r *pb.ListTokensRequest) (*pb.ListTokensResponse, error) {
-	if _, err := reviewOutflows(ctx, s.node, ""); err != nil {
+	if _, err := reviewOutflows(ctx, s.node, "", time.Now()); err != nil {
 		return nil, err
 	}
 	tokens, next, err := onePage(ctx, s.parser(), r, s.node.Tokens, s.tokenView)

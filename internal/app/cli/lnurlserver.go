@@ -13,6 +13,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"harborlane.example/spliced/internal/app/api"
+	"harborlane.example/spliced/internal/app/config"
 	"harborlane.example/spliced/internal/app/lnurlserver"
 	"harborlane.example/spliced/internal/contract/op"
 	"harborlane.example/spliced/internal/sys/descriptors"
@@ -49,23 +50,31 @@ func (a *app) lnurlServerCommand() *cobra.Command {
 		if s.Hub, err = a.client(); err != nil {
 			return err
 		}
+		var certificate *config.Certificate
+		if *cert != "" {
+			if certificate, err = config.PublicCertificate(*cert, *key); err != nil {
+				return op.BadField("--tls-cert", "%v", err)
+			}
+			go certificate.Watch(c.Context(), log)
+		}
 		listener, err := net.Listen("tcp", *listen)
 		if err != nil {
 			return op.BadField("--listen", "%v", err)
 		}
 		defer listener.Close()
 		log.Info("serving Lightning addresses", "domain", s.Domain, "address", listener.Addr())
-		return servePayers(c.Context(), listener, s.Handler(), *cert, *key)
+		return servePayers(c.Context(), listener, s.Handler(), certificate)
 	}
 	return c
 }
 
 // servePayers returns when ctx ends.
-func servePayers(ctx context.Context, listener net.Listener, handler http.Handler, cert, key string) (err error) {
+func servePayers(ctx context.Context, listener net.Listener, handler http.Handler, certificate *config.Certificate) (err error) {
 	server := webserver.New(handler, api.DefaultTimeout, descriptors.Ours().Peers/2) // A payer may need a second, to the hub.
 	defer context.AfterFunc(ctx, func() { server.Close() })()
-	if cert != "" {
-		err = server.ServeTLS(listener, cert, key)
+	if certificate != nil {
+		server.TLSConfig = certificate.TLS()
+		err = server.ServeTLS(listener, "", "") // This offers only the server's own protocols.
 	} else {
 		err = server.Serve(listener)
 	}

@@ -3,7 +3,9 @@ package cli
 import (
 	"cmp"
 	"context"
+	"crypto/tls"
 	"crypto/x509"
+	"encoding/pem"
 	"fmt"
 	"net"
 	"net/netip"
@@ -127,16 +129,20 @@ func (a *app) client() (api.Client, error) {
 	if err != nil {
 		return nil, err
 	}
-	var roots *x509.CertPool
+	expected := new(tls.Config)
 	if a.apiCert != "" {
-		roots, err = trusting("--api-cert", a.apiCert)
+		expected.RootCAs, _, err = trusting("--api-cert", a.apiCert)
 	} else if settings.TLSCert != "" {
-		roots, err = trusting("api.tls_cert", dir.Path(settings.TLSCert))
+		var name string
+		expected.RootCAs, name, err = trusting("api.tls_cert", dir.Path(settings.TLSCert))
+		if a.url == "" { // An authority does not certify the address at which a machine reaches itself.
+			expected.ServerName = name
+		}
 	}
 	if err != nil {
 		return nil, err
 	}
-	return api.WithAttemptTokens(api.NewClient(target, token, roots, a.keyFields(api.NewClient(target, token, roots)))), nil
+	return api.WithAttemptTokens(api.NewTLSClient(target, token, expected, a.keyFields(api.NewTLSClient(target, token, expected)))), nil
 }
 
 func apiURL(given string, settings config.API) (string, error) {
@@ -160,20 +166,35 @@ func apiURL(given string, settings config.API) (string, error) {
 	return "https://" + net.JoinHostPort(host, port), err
 }
 
-// trusting returns the system's roots and the node's own certificate, which may be self-signed.
-func trusting(namedBy, certFile string) (*x509.CertPool, error) {
-	roots, err := x509.SystemCertPool()
+// trusting returns the system's roots with the node's own certificate, which may be self-signed, and a name that it has.
+func trusting(namedBy, certFile string) (roots *x509.CertPool, name string, err error) {
+	if roots, err = x509.SystemCertPool(); err != nil {
+		return nil, "", err
+	}
+	chain, err := os.ReadFile(certFile)
 	if err != nil {
-		return nil, err
+		return nil, "", fmt.Errorf("%s: %w", namedBy, err)
 	}
-	pem, err := os.ReadFile(certFile)
-	if err != nil {
-		return nil, fmt.Errorf("%s: %w", namedBy, err)
+	if !roots.AppendCertsFromPEM(chain) {
+		return nil, "", fmt.Errorf("%s: %s holds no PEM certificate", namedBy, certFile)
 	}
-	if !roots.AppendCertsFromPEM(pem) {
-		return nil, fmt.Errorf("%s: %s holds no PEM certificate", namedBy, certFile)
+	return roots, certifiedName(chain), nil
+}
+
+// certifiedName returns a name of the first certificate, or "".
+func certifiedName(chain []byte) string {
+	for block, rest := pem.Decode(chain); block != nil; block, rest = pem.Decode(rest) {
+		switch leaf, err := x509.ParseCertificate(block.Bytes); {
+		case err != nil: // The file may have the key too.
+		case len(leaf.DNSNames) > 0:
+			return leaf.DNSNames[0]
+		case len(leaf.IPAddresses) > 0:
+			return leaf.IPAddresses[0].String()
+		default:
+			return ""
+		}
 	}
-	return roots, nil
+	return ""
 }
 
 // send makes a call, unless an amount in its request did not parse.

@@ -94,7 +94,7 @@ func (d *Daemon) routes() []api.Route {
 	routes := []api.Route{
 		{Pattern: "GET /healthz", Handler: monitor.Health(), Public: true},
 		{Pattern: "GET /readyz", Handler: monitor.Readiness(n), Public: true},
-		{Pattern: "GET /metrics", Handler: d.metrics.Handler(n, d.setup.certificate.Expiry)},
+		{Pattern: "GET /metrics", Handler: d.metrics.Handler(n, d.setup.certificate)},
 	}
 	if d.setup.Config.Role != config.Hub {
 		return routes
@@ -127,6 +127,8 @@ func (d *Daemon) Serve(ctx context.Context) (err error) {
 	failed := make(chan error, 1)
 	go func() { failed <- server.Serve(d.listener) }()
 	go monitor.WarnOfMemory(ctx, d.log)
+	go d.setup.certificate.Watch(ctx, d.log)
+	go api.ReviewOutflows(ctx, d.Node)
 	go api.DeliverWebhooks(ctx, d.Node, d.setup.tokens...)
 	d.log.Info("started", "node_id", d.Node.ID().String(), "role", c.Role, "machine", c.Cluster.Self, "api", c.API.Listen, "listen", c.Peer.Listen)
 	go func() {

@@ -99,6 +99,7 @@ func collectMoney(to gauges, c *node.Census) {
 		to.set("spliced_wallet_balance_sat", "Money in the on-chain wallet.", prometheus.Labels{"kind": kind}, float64(amount))
 	}
 	to.set("spliced_wallet_free_coins", "Coins that are deep enough to spend, and that nothing holds.", nil, float64(w.FreeCoins))
+	to.set("spliced_wallet_surplus_sat", "What waits to be swept to cold storage.", nil, float64(c.Surplus))
 	to.set("spliced_anchor_reserve_wanted_sat", "What the wallet is set to keep for the fees of closes.", nil, float64(c.WantedReserve))
 }
 

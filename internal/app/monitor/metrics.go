@@ -75,9 +75,9 @@ func (m *Metrics) Observe(event any) {
 }
 
 // Handler serves the metrics.
-func (m *Metrics) Handler(n *node.Node, certificateExpiry func() time.Time) http.Handler {
+func (m *Metrics) Handler(n *node.Node, certificate Certificate) http.Handler {
 	registry := prometheus.NewRegistry()
-	registry.MustRegister(m.splices, m.settlements, m.payments, m.wakes, m.pauses, m.unchosen, scraper{n}, &censor{node: n}, upkeep{n, certificateExpiry},
+	registry.MustRegister(m.splices, m.settlements, m.payments, m.wakes, m.pauses, m.unchosen, scraper{n}, &censor{node: n}, upkeep{n, certificate},
 		collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	return promhttp.HandlerFor(registry, promhttp.HandlerOpts{MaxRequestsInFlight: 4})
 }
@@ -110,6 +110,7 @@ func (s scraper) Collect(to chan<- prometheus.Metric) {
 	gauge("spliced_groups_damaged", "Groups whose replica on this machine is damaged, and awaits repair.", nil, damaged)
 	gauge("spliced_groups_backfilling", "Groups in which this machine votes, and has yet to copy the penalty history.", nil, backfilling)
 	gauge("spliced_groups_with_sidelined", "Groups that have sidelined a silent machine.", nil, sidelining)
+	gauge("spliced_cluster_replicas", "The replicas that each group should have.", nil, min(cluster.Replicas, len(cluster.Machines)))
 	gauge("spliced_groups_under_replicated", "Groups with fewer replicas than the operator has asked for.", nil, cluster.Shortfall.UnderReplicated)
 	gauge("spliced_groups_zone_majority", "Groups that have a majority in one zone.", nil, cluster.Shortfall.ZoneMajority)
 	gauge("spliced_groups_zone_dependent", "Groups that would stop if one zone were lost.", nil, cluster.Shortfall.ZoneDependent)

@@ -17,6 +17,8 @@ type Census struct {
 	Recovery *op.Recovery
 	// WantedReserve is what the wallet's AnchorReserve should be.
 	WantedReserve ln.Sat
+	// Surplus is what waits to be swept to cold storage.
+	Surplus ln.Sat
 	// StrangerLimit and PayeeLimit are the most that StrangerStake and PayeeStake may grow to.
 	StrangerLimit, PayeeLimit ln.Sat
 	// Settlements has the open ones. It is nil unless the node is a hub.
@@ -28,14 +30,14 @@ type Census struct {
 
 // Census costs the shards a look at each channel that is in memory.
 func (n *Node) Census(ctx context.Context) (*Census, error) {
-	wallet, err := n.GetWallet(ctx, &op.GetWallet{})
+	wallet, surplus, err := n.surplus(ctx)
 	if err != nil {
 		return nil, err
 	}
 	// No other spend may have the part of the reserve that has no coins of its own yet, and a close may.
 	kept, uncut := *wallet, min(max(0, n.cfg.AnchorReserve-wallet.AnchorReserve), wallet.Spendable)
 	kept.AnchorReserve, kept.Spendable = wallet.AnchorReserve+uncut, wallet.Spendable-uncut
-	c := &Census{Census: op.NewCensus(wallet.Height), Wallet: &kept, WantedReserve: n.cfg.AnchorReserve, UnreadBelow: n.cfg.UnreadBelow}
+	c := &Census{Census: op.NewCensus(wallet.Height), Wallet: &kept, WantedReserve: n.cfg.AnchorReserve, Surplus: surplus, UnreadBelow: n.cfg.UnreadBelow}
 	c.StrangerLimit, c.PayeeLimit = n.cfg.Strangers.Most(risk.Plain), n.cfg.Strangers.Most(risk.Windowed)
 	shards, err := callShards[op.Census](ctx, n, &op.GetCensus{})
 	if err != nil {

@@ -279,7 +279,7 @@ func Start(cfg Config) (*Node, error) {
 		n.guard.start(running, n)
 	}
 	if len(cfg.Sweep.Script) > 0 {
-		go n.keepSweeping(running, cfg.Sweep)
+		go n.keepSweeping(running)
 	}
 	if n.clustered && cfg.Coordinator {
 		go n.keepSplitting(running)

@@ -135,4 +135,6 @@ const (
 const (
 	// BumpLimits stores what a fee limit leaves for the unasked bumps of a wallet's transaction.
 	BumpLimits Feature = 10
+	// KeptMoney is op.GetWallet.WithKept, and op.Wallet.Kept.
+	KeptMoney Feature = 10
 )

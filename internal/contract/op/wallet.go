@@ -26,6 +26,7 @@ type Address struct {
 // GetWallet asks the control group for the Wallet.
 type GetWallet struct {
 	WithAddresses bool `cbor:"1,keyasint,omitzero"`
+	WithKept      bool `cbor:"17,keyasint,omitzero"`
 }
 
 // Wallet is the node's money on chain. The three amounts do not overlap.
@@ -54,6 +55,8 @@ type Wallet struct {
 	SwapInWaiting ln.Sat `cbor:"35,keyasint,omitzero"`
 	SwapInReason  string `cbor:"36,keyasint,omitzero"`
 	Cut           Cut    `cbor:"45,keyasint,omitzero"`
+	// Kept, if it was asked for, is the part of Spendable that a withdrawal must leave for queued splices, debts and closes.
+	Kept ln.Sat `cbor:"57,keyasint,omitzero"`
 }
 
 // Coin is one unspent output of the wallet.

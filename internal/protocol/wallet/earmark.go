@@ -191,6 +191,12 @@ func (w *Wallet) Foresee(owner string, n Need) ([]Coin, *op.Error) {
 	return plain(chosen), nil
 }
 
+// unkept is the most that Foresee lets a withdrawal take, with its fee.
+func (w *Wallet) unkept() ln.Sat {
+	coins, earmarked := w.prospects(withdrawalOwner)
+	return max(0, Sum(plain(coins))-earmarked-w.promisedBesides(withdrawalOwner)-max(0, w.owedToReserve(Need{})))
+}
+
 // ForBumps returns the most that a bump may add to a fee and leave what is earmarked. It is MaxMoney if nothing is.
 func (w *Wallet) ForBumps() (spare, earmarked ln.Sat) {
 	if len(w.state.Earmarks) == 0 {

@@ -347,6 +347,9 @@ func (w *Wallet) Call(call *group.Call) bool {
 		if request.WithAddresses {
 			view.Addresses, view.Sent = w.latestAddresses(), w.sent()
 		}
+		if request.WithKept {
+			view.Kept = view.Spendable - min(view.Spendable, w.unkept())
+		}
 		if w.Cut != nil {
 			view.Cut = w.Cut()
 		}

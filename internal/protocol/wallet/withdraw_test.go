@@ -200,3 +200,12 @@ func TestAWithheldWithdrawalIsUnknownAndFreesItsCoins(t *testing.T) {
 	r.shows(50_000-made.Fee, 0, 0)
 	require.Equal(t, op.ErrWithheld, r.group.Ask(request))
 }
+
+func TestTheWalletSaysWhatAWithdrawalMustLeave(t *testing.T) {
+	r := funded(t, 1_000_000, 1_000_000)
+	r.do(func() { r.w.AnchorReserve = 400_000; r.w.Earmark("a", 700_000); r.w.Promise("b", 1, 100_000) })
+	view := r.group.Ask(&op.GetWallet{WithKept: true}).(*op.Wallet)
+	require.EqualValues(t, 1_200_000, view.Kept)
+	require.NotEmpty(t, r.refusal("k", view.Spendable-view.Kept))
+	r.withdraw("k", view.Spendable-view.Kept-10_000, 0)
+}
