@@ -126,6 +126,17 @@ func editExport(kind pb.EntryKind, change func(*pb.Entry)) func(*forger) {
 	}
 }
 
+// dropEvents takes those events out of the phones' streams.
+func dropEvents(drop func(*pb.Event) bool) func(*forger) {
+	return func(f *forger) {
+		edit(f, func(c *record.Call, a *pb.SubscribeEventsResponse) bool {
+			before := len(a.Events)
+			a.Events = slices.DeleteFunc(a.Events, drop)
+			return c.Node != record.Hub && len(a.Events) < before
+		})
+	}
+}
+
 type forgery struct {
 	name   string
 	breaks judge.Promise
@@ -365,6 +376,39 @@ var forgeries = []forgery{
 			return len(a.Events) < before
 		})
 	}},
+	{"a stream has no failures", judge.Events, dropEvents(func(e *pb.Event) bool {
+		return e.GetPayment().GetStatus() == pb.PaymentStatus_PAYMENT_STATUS_FAILED
+	})},
+	{"a stream has no held invoices", judge.Events, dropEvents(func(e *pb.Event) bool {
+		return e.GetInvoice().GetStatus() == pb.InvoiceStatus_INVOICE_STATUS_HELD
+	})},
+	{"a stream has no channels", judge.Events, dropEvents(func(e *pb.Event) bool { return e.GetChannel() != nil })},
+	{"a payment is failed while its only call is paying", judge.OneOutcome, func(f *forger) {
+		calls := map[string]int{}
+		for _, c := range f.Calls {
+			if c.Method == "PayInvoice" {
+				calls[c.Op]++
+			}
+		}
+		var read *record.Call
+		editOne(f, func(c *record.Call, _ *pb.PayInvoiceResponse) bool {
+			suits := calls[c.Op] == 1 && c.End < f.Audit
+			if suits && f.eligible == f.hit {
+				read = clone(c)
+			}
+			return suits
+		})
+		failed := &pb.Payment{PaymentHash: read.Response.(*pb.PayInvoiceResponse).Payment.PaymentHash, Status: pb.PaymentStatus_PAYMENT_STATUS_FAILED}
+		read.Method, read.Request, read.Response = "GetPayment", &pb.GetPaymentRequest{}, &pb.GetPaymentResponse{Payment: failed}
+		f.add(read)
+	}},
+	{"the repeat of a success is busy", judge.Keys, func(f *forger) {
+		repeat(f, func(c *record.Call, _ *pb.PayInvoiceResponse) bool { return refuse(c, "busy", true) })
+	}},
+	{"a pending splice-out can be spent", judge.Pending, editChannels(func(_ *forger, _ *record.Call, ch *pb.Channel) bool {
+		ch.SpendableMsat = ch.LocalMsat
+		return ch.Status == pb.ChannelStatus_CHANNEL_STATUS_OPEN && ch.PendingSat < 0 && ch.LocalMsat > 0
+	})},
 	{"a cursor resumes too early", judge.Events, func(f *forger) {
 		repeat(f, func(_ *record.Call, a *pb.SubscribeEventsResponse) bool { return len(a.Events) > 0 })
 	}},

@@ -194,7 +194,7 @@ func (v victim) badDisk(kind, backup string, hardest bool) {
 	}
 }
 
-func (v victim) wipe(hardest bool) { v.badDisk("wipe", "", hardest) }
+func (v victim) wipe(hardest bool) { v.badDisk(record.Wipe, "", hardest) }
 
 func (v victim) rollBack(hardest bool) {
 	backup := oldest
@@ -202,7 +202,7 @@ func (v victim) rollBack(hardest bool) {
 		backup = v.backup("recent")
 		sleep(v.ctx, v.between(100*time.Millisecond, 1500*time.Millisecond))
 	}
-	v.badDisk("roll back", backup, hardest)
+	v.badDisk(record.RollBack, backup, hardest)
 }
 
 func (r *run) cluster(machine int, timeout time.Duration) *pb.GetClusterResponse {

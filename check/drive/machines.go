@@ -51,7 +51,7 @@ func (c client) begin(round int) {
 
 func (c client) addMachine() victim {
 	v := victim{c, c.rig.Hub, c.rig.Founders() + int(c.added.Load())}
-	v.during("add", v.install)
+	v.during(record.Add, v.install)
 	v.must(v.process().Start())
 	c.added.Add(1)
 	return v
@@ -85,12 +85,12 @@ func (c client) drainSoon(round context.Context) {
 func (c client) loseHost() {
 	defer c.deadline("a lost machine to be replaced", 3*time.Minute)()
 	var newcomer victim
-	victim{c, c.rig.Hub, int(c.retired.Load())}.down("lose host", syscall.SIGKILL, func() {
+	victim{c, c.rig.Hub, int(c.retired.Load())}.down(record.LoseHost, syscall.SIGKILL, func() {
 		newcomer = c.addMachine()
 		c.drainOldest()
 		c.awaitDrained()
 	})
-	newcomer.down("lose directory", syscall.SIGKILL, newcomer.install)
+	newcomer.down(record.LoseDirectory, syscall.SIGKILL, newcomer.install)
 	c.awaitDrained()
 }
 

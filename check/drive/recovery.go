@@ -48,7 +48,7 @@ func (c client) reclaim() {
 			c.need(c.rig.Hub, &pb.CloseChannelRequest{Channel: ch.ChannelId, Force: true})
 		}
 	}
-	old.replaceDisk("roll back", backup)
+	old.replaceDisk(record.RollBack, backup)
 	lost.during("restore from seed", func() { c.must(c.rig.Restore(lost.node)) })
 	c.connect(lost.node, c.rig.Hub, false)
 

@@ -5,6 +5,7 @@ import (
 	"syscall"
 	"time"
 
+	"harborlane.example/spliced/check/record"
 	pb "harborlane.example/spliced/proto/spliced/v1"
 )
 
@@ -38,9 +39,9 @@ func (v victim) restartOthers() {
 	restarts := []func(){
 		a.restart,
 		func() { together(a.kill, b.kill) },
-		func() { together(a.kill, func() { b.replaceDisk("wipe", "") }) },
+		func() { together(a.kill, func() { b.replaceDisk(record.Wipe, "") }) },
 		func() {
-			together(b.kill, func() { a.replaceDisk("roll back", pick(a.client, []string{oldest, "recent"})) })
+			together(b.kill, func() { a.replaceDisk(record.RollBack, pick(a.client, []string{oldest, "recent"})) })
 		},
 	}
 	a.backup("recent")

@@ -47,7 +47,7 @@ func (c client) loseZone() {
 			meanwhile = func() {
 				v.process().Freeze()
 				v.during(record.LoseZone, inner)
-				v.down("wipe", syscall.SIGKILL, func() { v.must(v.process().ReplaceDisk("")) })
+				v.down(record.Wipe, syscall.SIGKILL, func() { v.must(v.process().ReplaceDisk("")) })
 			}
 		}
 	}
@@ -60,6 +60,6 @@ func (v victim) outliveZone() {
 	v.await("the hub to serve without a zone", time.Minute, serves)
 	v.backup("recent")
 	sleep(v.ctx, v.between(5*time.Second, 8*time.Second))
-	pick(v.client, []func(){v.bounce, func() { v.replaceDisk("wipe", "") }, func() { v.replaceDisk("roll back", "recent") }})()
+	pick(v.client, []func(){v.bounce, func() { v.replaceDisk(record.Wipe, "") }, func() { v.replaceDisk(record.RollBack, "recent") }})()
 	v.await("a survivor to rejoin without the lost zone", time.Minute, func() bool { return v.whole(v.machine, patience) && serves() })
 }

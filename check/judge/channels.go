@@ -112,13 +112,24 @@ func (j *judge) countsOnlyWhatIsFinal(at end, v view) bool {
 	if !shown && !slices.ContainsFunc(v.Candidates, func(c *pb.Candidate) bool { return c.LocalChangeSat == v.PendingSat }) {
 		wrong = "does not show a candidate's change as pending"
 	}
-	if v.SpendableMsat > v.LocalMsat {
-		wrong = "can spend more than it has"
+	if v.SpendableMsat > max(0, v.LocalMsat-1000*leaving(v.Channel)) {
+		wrong = "can spend more than it has, less what a splice takes out"
 	}
 	if wrong != "" {
 		j.breach(Pending, "%v %s in %v: %v", at, wrong, v.call, v.Channel)
 	}
 	return wrong == ""
+}
+
+// leaving returns the most sat that a queued request or a live candidate takes from this end's balance.
+func leaving(ch *pb.Channel) int64 {
+	most := max(0, -ch.QueuedSat)
+	for _, c := range ch.Candidates {
+		if !c.Dead {
+			most = max(most, -c.LocalChangeSat)
+		}
+	}
+	return most
 }
 
 func (j *judge) askedToClose(channel string, by float64) bool { return actedBy(j.closing[channel], by) }

@@ -134,7 +134,50 @@ func (j *judge) checkEvents() (missing int) {
 			j.breach(Events, "%v ends as %s, and no event said so", t, o.text)
 		}
 	}
-	return missing
+	return missing + j.checkEachStatusTold()
+}
+
+// standing is a status that a payment, an invoice or a channel has had.
+type standing struct {
+	thing
+	status string
+}
+
+// standings returns the statuses of whichever are given, but for those that a thing is made with, which raise no event.
+func standings(node string, p *pb.Payment, i *pb.Invoice, channels ...*pb.Channel) (all []standing) {
+	if p.GetStatus() > pb.PaymentStatus_PAYMENT_STATUS_PENDING {
+		all = append(all, standing{thing{node, "payment", p.PaymentHash}, p.Status.String()})
+	}
+	if i.GetStatus() > pb.InvoiceStatus_INVOICE_STATUS_OPEN {
+		all = append(all, standing{thing{node, "invoice", i.PaymentHash}, i.Status.String()})
+	}
+	for _, ch := range channels {
+		if ch.GetStatus() >= open {
+			all = append(all, standing{thing{node, "channel", ch.Alias}, ch.Status.String()})
+		}
+	}
+	return all
+}
+
+// checkEachStatusTold checks that each status which any answer has shown is in an event too. It returns how many are not.
+func (j *judge) checkEachStatusTold() int {
+	untold := map[standing]*record.Call{}
+	for _, c := range slices.Backward(j.Calls) {
+		for _, s := range standings(c.Node, paymentIn(c), invoiceIn(c), channelsIn(c)...) {
+			untold[s] = c
+		}
+	}
+	for _, c := range j.Calls {
+		for _, e := range eventsIn(c) {
+			for _, s := range standings(c.Node, e.GetPayment(), e.GetInvoice(), e.GetChannel()) {
+				delete(untold, s)
+			}
+		}
+	}
+	for s, c := range sorted(untold) {
+		j.breach(Events, "%v is %s in %v, and no event said so", s.thing, s.status, c)
+	}
+	return len(untold)
 }
 
 // AwaitsEvents reports whether the final reads found something that no stream has told of yet, or the webhook and the hub's stream still differ.

@@ -81,7 +81,7 @@ func (j *judge) checkSearch(c *record.Call, due map[string]forward) {
 		}
 		switch {
 		case listed[hash] || !wanted(f) || f.told > c.Start:
-		case slices.ContainsFunc(answer.Gaps, inGap):
+		case slices.ContainsFunc(answer.Gaps, inGap) && j.twoCopiesOut(f, c):
 			j.Seen["settled forwards left out in a gap"]++
 		default:
 			missing = append(missing, hash)
@@ -89,9 +89,26 @@ func (j *judge) checkSearch(c *record.Call, due map[string]forward) {
 	}
 	if len(missing) > 0 {
 		f := due[slices.Min(missing)]
-		j.breach(Forwards, "%v for {%v} lacks %d outside its gaps %v, such as %s, which was sent at %.3f and had succeeded by %.3f",
+		j.breach(Forwards, "%v for {%v} lacks %d that its gaps %v do not excuse, such as %s, which was sent at %.3f and had succeeded by %.3f",
 			c, request, len(missing), answer.Gaps, f.PaymentHash, f.sent, f.told)
 	}
+}
+
+// twoCopiesOut reports whether two machines may have lacked a forward, or been unable to answer a search for it, at one time.
+// The loss of one leaves a search complete. A machine has a minute to get over a fault, and the final reads follow every repair.
+func (j *judge) twoCopiesOut(f forward, search *record.Call) bool {
+	const recovery = 60
+	var out []record.Fault
+	for _, fault := range j.Faults {
+		spoils := slices.Contains([]string{record.Wipe, record.RollBack, record.Add, record.LoseHost, record.LoseDirectory, record.LoseZone}, fault.Kind)
+		fault.End += recovery
+		if fault.Node == record.Hub && fault.Start < search.End && (spoils && fault.End > f.sent || fault.End > search.Start && search.Start < j.Audit) {
+			out = append(out, fault)
+		}
+	}
+	return slices.ContainsFunc(out, func(a record.Fault) bool {
+		return slices.ContainsFunc(out, func(b record.Fault) bool { return a.Machine != b.Machine && a.Start < b.End && b.Start < a.End })
+	})
 }
 
 func (f forward) matches(got *pb.Forward) bool {

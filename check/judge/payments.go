@@ -85,6 +85,7 @@ func (j *judge) checkPayment(op string, calls []*record.Call) {
 	}
 	j.checkOutcome(p)
 	j.checkRepeats(p)
+	j.checkFailuresStay(p)
 	j.checkRefusals(p)
 }
 
@@ -210,11 +211,31 @@ func (j *judge) checkRepeats(p *payment) {
 				j.breach(PaidOnce, "%s succeeded under two keys, in %v and %v", p.op, earlier, later)
 			case !after:
 			case earlier.OK() && same && later.Refused(), earlier.OK() && !same && later.Refused() && later.Result != "conflict",
-				earlier.OK() && (later.Result == "paused" || later.Result == "peer_offline"):
+				earlier.OK() && (later.Result == "paused" || later.Result == "peer_offline"), earlier.OK() && same && later.Result == "busy":
 				j.breach(Keys, "%s succeeded in %v, and a repeat got %v", p.op, earlier, later)
 			case same && earlier.Refused() && earlier.Result != "conflict" && later.OK():
 				j.breach(Keys, "%s failed for good in %v, and succeeded in %v", p.op, earlier, later)
 			}
+		}
+	}
+}
+
+// checkFailuresStay checks that a payment which was read as failed succeeds only by another call than the one that failed.
+func (j *judge) checkFailuresStay(p *payment) {
+	if p.sent.GetStatus() != pb.PaymentStatus_PAYMENT_STATUS_SUCCEEDED {
+		return
+	}
+	for _, read := range p.calls {
+		if paymentIn(read).GetStatus() != pb.PaymentStatus_PAYMENT_STATUS_FAILED {
+			continue
+		}
+		j.Seen["payments: read as failed, and then repeated"]++
+		repeated := slices.ContainsFunc(p.sends, func(again *record.Call) bool {
+			return again.MayHaveActed() && (again.End > read.Start || !again.Answered()) &&
+				slices.ContainsFunc(p.sends, func(failed *record.Call) bool { return failed != again && failed.Start < read.End })
+		})
+		if !repeated {
+			j.breach(OneOutcome, "%s has failed in %v, and succeeded with no repeat: %v", p.op, read, p.sends)
 		}
 	}
 }

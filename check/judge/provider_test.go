@@ -179,21 +179,26 @@ func TestASearchHasEachForwardOrAGap(t *testing.T) {
 	type scene struct {
 		send, search *record.Call
 		*pb.ListForwardsResponse
+		faults []record.Fault
 	}
+	inGap := func(s scene) { s.Forwards, s.Gaps = nil, []*pb.HistoryGap{{From: at(49), Until: at(51)}} }
 	for name, change := range map[string]func(scene){
 		"it is found": func(scene) {},
 		"so is an attempt that failed": func(s scene) {
 			s.Forwards = append(s.Forwards, &pb.Forward{PaymentHash: "hash", Status: pb.ForwardStatus_FORWARD_STATUS_FAILED})
 		},
-		"it is still in flight":             func(s scene) { s.Forwards, s.send.End = nil, 61 },
-		"it is in a gap":                    func(s scene) { s.Forwards, s.Gaps = nil, []*pb.HistoryGap{{From: at(49), Until: at(51)}} },
-		"forged: it is missing":             func(s scene) { s.Forwards = nil },
-		"forged: the gap is another time's": func(s scene) { s.Forwards, s.Gaps = nil, []*pb.HistoryGap{{From: at(52), Until: at(53)}} },
-		"forged: it is listed twice":        func(s scene) { s.Forwards = append(s.Forwards, s.Forwards[0]) },
-		"forged: it has another fee":        func(s scene) { s.Forwards[0].AmountMsat, s.Forwards[0].FeeMsat = 4999, 1001 },
-		"forged: it has another payee":      func(s scene) { s.Forwards[0].OutgoingNodeId = "another" },
-		"forged: it is another customer's":  func(s scene) { s.search.Request = &pb.ListForwardsRequest{NodeId: "another"} },
-		"forged: the payment has failed":    func(s scene) { failWith(s.send, "rejected") },
+		"it is still in flight":              func(s scene) { s.Forwards, s.send.End = nil, 61 },
+		"it is in a gap":                     inGap,
+		"forged: a gap with one machine out": func(s scene) { inGap(s); s.faults[1].Machine = 0 },
+		"forged: a gap in the final reads":   func(s scene) { inGap(s); s.search.Start, s.search.End = 101, 102 },
+		"a gap there, after two lost disks":  func(s scene) { inGap(s); s.search.Start, s.search.End, s.faults[1].Kind = 101, 102, record.Wipe },
+		"forged: it is missing":              func(s scene) { s.Forwards = nil },
+		"forged: the gap is another time's":  func(s scene) { s.Forwards, s.Gaps = nil, []*pb.HistoryGap{{From: at(52), Until: at(53)}} },
+		"forged: it is listed twice":         func(s scene) { s.Forwards = append(s.Forwards, s.Forwards[0]) },
+		"forged: it has another fee":         func(s scene) { s.Forwards[0].AmountMsat, s.Forwards[0].FeeMsat = 4999, 1001 },
+		"forged: it has another payee":       func(s scene) { s.Forwards[0].OutgoingNodeId = "another" },
+		"forged: it is another customer's":   func(s scene) { s.search.Request = &pb.ListForwardsRequest{NodeId: "another"} },
+		"forged: the payment has failed":     func(s scene) { failWith(s.send, "rejected") },
 	} {
 		paid := succeeded(5000)
 		paid.FeeMsat = 1000
@@ -203,10 +208,12 @@ func TestASearchHasEachForwardOrAGap(t *testing.T) {
 		s := scene{
 			exchange(50, "pay-1", &pb.KeysendRequest{NodeId: "payee"}, &pb.KeysendResponse{Payment: paid}),
 			exchange(60, "", &pb.ListForwardsRequest{PaymentHash: "hash"}, answer), answer,
+			[]record.Fault{{Start: 52, End: 53, Kind: record.Wipe, Node: record.Hub}, {Start: 55, End: 56, Kind: "kill", Node: record.Hub, Machine: 1}},
 		}
 		s.send.Node = phone
 		change(s)
 		j := handBuilt(nil, s.send, s.search)
+		j.Faults = s.faults
 		j.checkForwards()
 		assertVerdict(t, name, j)
 	}

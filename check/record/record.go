@@ -122,6 +122,8 @@ const (
 	Isolate = "isolate"
 	// LoseZone silences a hub machine together with the others of its zone. They return with empty disks.
 	LoseZone = "lose zone"
+	// Wipe and RollBack give a machine an empty disk and an old one. Add, LoseHost and LoseDirectory also leave one that lacks the past.
+	Wipe, RollBack, Add, LoseHost, LoseDirectory = "wipe", "roll back", "add", "lose host", "lose directory"
 	// SuspendIdle freezes a phone with no payment under way, and SuspendHolding one that holds a payment, until it is woken.
 	SuspendIdle    = "suspend when idle"
 	SuspendHolding = "suspend in a payment"
