@@ -77,6 +77,7 @@ func chainCommand() *cobra.Command {
 	cmd.AddCommand(
 		at.command("fund ADDRESS SAT", "Pay an address from a running chain's faucet, in the next block", 2, parseFund),
 		at.command("mine BLOCKS", "Make a running chain mine now", 1, parseMine),
+		at.command("mempool", "Say how many transactions a running chain's mempool has", 0, parseMempool),
 		at.command("feerate SAT_PER_VB", "Set a running chain's market feerate", 1, parseSetFeeRate),
 		at.command("minfee SAT_PER_VB", "Make a running chain's mempool evict and refuse what pays less, as a full one does; 0 undoes it", 1, parseMinFee),
 	)
@@ -168,6 +169,13 @@ func parseMine(args []string) (chainOrder, error) {
 	return func(ctx context.Context, c *simchain.Control) (string, error) {
 		tip, err := c.Mine(ctx, blocks)
 		return fmt.Sprint("height ", tip.Height), err
+	}, nil
+}
+
+func parseMempool([]string) (chainOrder, error) {
+	return func(ctx context.Context, c *simchain.Control) (string, error) {
+		ids, err := c.Mempool(ctx)
+		return fmt.Sprint(len(ids), " in the mempool"), err
 	}, nil
 }
 

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"harborlane.example/spliced/internal/contract/op"
+	"harborlane.example/spliced/internal/lab/openbugs"
 	"harborlane.example/spliced/internal/lab/rig"
 	"harborlane.example/spliced/internal/protocol/channel"
 )
@@ -108,4 +109,23 @@ func TestAProofThatAnEarlierReleaseStoredHaltsAtTheStart(t *testing.T) {
 			require.True(t, halted())
 		})
 	}
+}
+
+// 0.4.0 archived a channel whose close had ended, and its proof with it.
+func TestOpenBugAProofWhoseChannelWasArchivedHaltsNothing(t *testing.T) {
+	w, hub, phones := rig.Star(t, 1, 1, rig.Options{})
+	hub.Tamper(func(c *channel.Channel) { c.Guard.Testified = true })
+	snapshot := hub.Backup()
+	w.Heal()
+	phones[0].Pay(phones[0].Far, 10_000_000).Succeeds()
+	hub.Restore(snapshot)
+	phones[0].Wire.Connect()
+	w.Advance(5 * time.Second)
+	w.Mine(10)
+	w.Mine(2200)
+	require.Equal(t, op.ChannelClosed, phones[0].Far.View().Status)
+
+	hub.Tamper(func(c *channel.Channel) { c.Guard.Testified = false })
+	w.Advance(5 * time.Second)
+	openbugs.Expect(t, "disks-5", hub.Control().Ask(&op.GetRecovery{}).(*op.Recovery).Halted, "a hub that a peer has proved stale halts")
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/btcsuite/btcd/btcec/v2/ecdsa"
+	"github.com/btcsuite/btcd/chainhash/v2"
 	"github.com/btcsuite/btcd/txscript/v2"
 	"github.com/btcsuite/btcd/wire/v2"
 
@@ -94,12 +95,23 @@ func (w *world) checkFee(r simchain.Record) {
 	}
 	w.count("fees of claims checked")
 	fair, forParent := dearest.Fee(weightBeforeSigning(r.Tx)), ln.Sat(0)
-	if parent, _ := w.chain.Lookup(r.Tx.TxIn[0].PreviousOutPoint.Hash); parent.Height == r.Height && isCommitment(parent.Tx) {
+	spent := r.Tx.TxIn[0].PreviousOutPoint
+	if parent, _ := w.chain.Lookup(spent.Hash); parent.Height == r.Height && isCommitment(parent.Tx) && w.revoked(parent.ID) {
 		forParent = max(0, dearest.Fee(weightOf(parent.Tx))-parent.Fee) // A penalty pays for a revoked commitment that is not yet mined.
 	}
-	if r.Fee > margin*fair+2*forParent {
+	if r.Fee > margin*fair+forParent {
 		w.fail("%v paid %d sat for claim %v, where the dearest market asked %d", n, r.Fee, r.ID, fair)
 	}
+}
+
+// revoked reports whether a transaction is a commitment that its owner has revoked.
+func (w *world) revoked(id chainhash.Hash) bool {
+	return slices.ContainsFunc(w.channels, func(c *channel) bool {
+		return slices.ContainsFunc(c.ends[:], func(e *end) bool {
+			number, own := e.numbers[id]
+			return own && number < e.other().secrets
+		})
+	})
 }
 
 // weightBeforeSigning counts each signature at its greatest length, as whoever chose the fee had to.

@@ -315,8 +315,12 @@ func TestASpliceWithATimeLockIsRefused(t *testing.T) {
 	w, alice, bob := standardPair(t)
 	rig.Edit(bob.Out, func(m *lnwire.TxAddInput) { m.Sequence = 65_535 })
 	rig.Ask[op.Splice](bob.Node, &op.RequestSplice{Key: "in", Channel: bob.Alias, Amount: 200_000, Mode: op.SpliceJoin})
+	before := alice.Wallet().Spendable
 	alice.Request(300_000, op.SpliceNow)
 	w.Advance(rest)
 	w.Must(len(rig.Sent[*lnwire.CommitmentSigned](alice.Out)) == 0, "nothing is signed for it")
 	w.Must(strings.Contains(alice.Splice().Reason, "time lock"), "the request says why", alice.Splice())
+	bob.Stop()
+	w.Mine(170)
+	rig.Equal(w, "the coins, with the peer gone", alice.Wallet().Spendable, before)
 }

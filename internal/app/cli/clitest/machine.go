@@ -197,7 +197,7 @@ func (m *Machine) Background(args ...string) func() Result {
 	wait := m.begin(args)
 	return func() Result {
 		r := wait()
-		for deadline := time.Now().Add(Patience); m.overtaken(args, r) && time.Now().Before(deadline); {
+		for repeats := 0; overtaken(args, r) && repeats < m.restores(); repeats++ {
 			m.Logf("the history ended under `spliced %s`, which is given again", strings.Join(args, " "))
 			r = m.begin(args)()
 		}
@@ -207,14 +207,20 @@ func (m *Machine) Background(args ...string) func() Result {
 
 // overtaken reports whether a command made its own key, and was refused because the history ended between its two calls.
 // A test knows what the command cannot: nothing here delivers a call twice, so the command has done nothing.
-// Only a restore or an override may end a history, so the refusal stands if the node's logs show neither.
-func (m *Machine) overtaken(args []string, r Result) bool {
-	if slices.Contains(args, "--key") || !strings.Contains(r.Stderr, op.ErrHistoryEnded.Message) {
-		return false
-	}
+func overtaken(args []string, r Result) bool {
+	return !slices.Contains(args, "--key") && strings.Contains(r.Stderr, op.ErrHistoryEnded.Message)
+}
+
+// restores returns the most restores and overrides that a machine of this node has logged. Nothing else may end a history.
+func (m *Machine) restores() (most int) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	return slices.ContainsFunc(m.machines, func(other *Machine) bool { return other.ID == m.ID && lostRecords.MatchString(other.Logged()) })
+	for _, other := range m.machines {
+		if other.ID == m.ID {
+			most = max(most, len(lostRecords.FindAllStringIndex(other.Logged(), -1)))
+		}
+	}
+	return most
 }
 
 var lostRecords = regexp.MustCompile("overridden the restart rule|data directory (is a |is )?stale|has been moved or restored")

@@ -11,8 +11,8 @@ import (
 	"harborlane.example/spliced/internal/contract/keyspace"
 )
 
-// head sums up a ledger: its length, its whole history, and the keys that it holds now.
-type head struct{ Length, History, Contents uint64 }
+// head sums up a ledger: its length, its whole history, and the keys that it holds now, outside the penalty history and in it.
+type head struct{ Length, History, Contents, Penalties uint64 }
 
 type (
 	write struct{ Size int }
@@ -81,14 +81,14 @@ var (
 
 func (tr *truth) start(env group.Env) group.App {
 	l := &ledger{truth: tr, env: env}
-	var contents uint64
-	for _, prefix := range []string{"k", keyspace.PenaltyHistory} {
+	sumOf := func(prefix string) (all uint64) {
 		env.Scan([]byte(prefix), nil, func(key, value []byte) bool {
-			contents ^= sum(key, value)
+			all ^= sum(key, value)
 			return true
 		})
+		return all
 	}
-	if h := l.head(); contents != h.Contents && !tr.lostHistory {
+	if h := l.head(); sumOf("k") != h.Contents || sumOf(keyspace.PenaltyHistory) != h.Penalties && !tr.lostHistory {
 		tr.t.Fatalf("group %v starts at record %d with the wrong keys", tr.id, h.Length)
 	}
 	tr.seen["leaderships"]++
@@ -156,11 +156,12 @@ func (l *ledger) write(size int) {
 	h := l.head()
 	key, salt := []byte{'k', byte(l.env.Rand().Uint64())}, l.env.Rand().Uint64()
 	inHistory := l.keepsHistory && salt%8 != 0
+	contents := &h.Contents
 	if inHistory {
-		key[0] = keyspace.PenaltyHistory[0]
+		key[0], contents = keyspace.PenaltyHistory[0], &h.Penalties
 	}
 	old := l.env.Get(key)
-	h.Contents ^= sum(key, old)
+	*contents ^= sum(key, old)
 	if size == 0 {
 		l.env.Delete(key)
 	} else {
@@ -170,7 +171,7 @@ func (l *ledger) write(size int) {
 		} else {
 			l.env.Put(key, value)
 		}
-		h.Contents ^= sum(key, value)
+		*contents ^= sum(key, value)
 	}
 	h.Length, h.History = h.Length+1, h.History*31+salt
 	l.env.Put(headKey, codec.Marshal(h))
