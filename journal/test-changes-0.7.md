@@ -2,7 +2,7 @@
 
 A model that wrote none of the fixes read every removed or changed line in the tests and the simulator since 0.6.0 (adab0879), up to fb0002b6, and both amendments of the bug scripts. It asked of each whether the old test was wrong, or made wrong by a right fix, and whether the new one is as strict. It ran only the tests that it changed and their neighbours, and did not run the amended scripts.
 
-Five changes were looser than they needed to be, and have been tightened. One of those had hidden a bug. One small exception in a new test remains.
+Five changes were looser than they needed to be, and have been tightened. One of those had hidden a bug.
 
 ## Tightened
 
@@ -13,12 +13,6 @@ Five changes were looser than they needed to be, and have been tightened. One of
 | `TestATowerInTroubleRaisesAnAlarmAndBlocksNoWait` | Its payment under a silent tower fell from 300,000 to 100,000 sat. | It is now. The old amount rightly fails, since the state after a large payment is news and gets one more try. `TestASilentTowerHoldsUpAWaitForOneTryAfterALargePayment` has that amount, and bounds the try at 3 s. |
 | `TestATowerPunishesForPhonesThatAreOffForGood` | It may play up to 45 seeds, not 9, to reach each theft. | Its rules are as strict, since the first nine seeds stay and any broken promise fails it. Its demand for coverage is looser, but the old one rested on one lucky seed. `TestATowerDefeatsEachTheftInACalmWorld` now requires each theft on a fixed seed. |
 | `TestOpenBugAKeysendThatIsRepeatedLongAfterARecoveryCanReadAsFailed` | `TestAKeyWithNoHistoryNeitherPaysNorFailsLongAfterARecovery` replaced it. | It is now. The old test also required `unknown` after 25 minutes, and `TestAKeysendThatIsRepeatedWithinHalfAnHourOfARecoveryIsUnknown` keeps that. What is left of draper-6, on a wallet from its seed, has no expected failure of its own. |
-
-## Still looser than it needs to be
-
-| Test | Change | Is it as strict, and why |
-| --- | --- | --- |
-| The ledger of the replicas' core | Its checksum of a group's keys is skipped once a test sets `lostHistory`. | Every older test is as strict, since only the new test of roll-3 sets it. That test could still check the rows outside the penalty history, with a sum for each kind. |
 
 ## Rightly changed
 
@@ -148,3 +142,29 @@ These came after a15e8d9b. They were read, and not run.
 | --- | --- | --- |
 | `TestACommitmentIsTakenOnlyOnceTheCurveHasCheckedIt` | An early `Accept` must panic and keep its draft, where it had to answer "invalid". | Yes, by a reader who did not write it. That answer was the bug, and the test still requires that nothing is taken early. |
 | `TestABurstOutlastsSmallerBacklogsThatAreOld` | It looks a session up by its pointer. | It requires the same key. Only its author has read this one. |
+
+## What 0.6.0 had loosened
+
+[The reading of that release](test-changes.md) called these looser than before, or than they had to be.
+
+| Check | Now |
+| --- | --- |
+| The simulator's `checkFee` | A claim may pay its commitment's shortfall once, after the margin, and only if that commitment is revoked |
+| `clitest.Machine.Background` | A command is repeated at most once for each restore or override that a machine has logged |
+| The walk-through | It waits for the funding in the mempool, and mines exactly 3 blocks. That took the command `splicelab chain mempool` |
+| The nonce | `TestHedgedSignaturesHaveKnownAnswers` has four signatures from textbook ECDSA in Python, on every kernel |
+| disks-5 | Its expected failure is back |
+| The ledger of the replicas' core | A second checksum covers the rows outside the penalty history, also after that has been given up |
+| `TestASpliceWithATimeLockIsRefused` | It follows the coin until the peer is long gone. We tried the same for signing-4 and signing-6, but the rig's peer cannot sign a fee that it has not chosen, so those tests would have passed without the fixes. Their scripts follow the money |
+| The simulator's `countsOnPrepaid` | **Unchanged.** The simulator reads a channel through its view, which has no lease. `TestALeaseSparesAChannelTheCloseAheadOfARise` has that rule |
+| The two tests of a hub with one machine gone | **Unchanged.** Their restarted machines keep a higher priority, since a slow restart is trails-4, which is open |
+
+The judge of `check` passed five forged records, and now rejects each. `TestSmallRun` forges the first four into a real record, and the last is built by hand.
+
+| Forgery | The rule |
+| --- | --- |
+| A payment is read as `failed`, and succeeds | One call must have begun before that read, and another must have been able to act after it |
+| The repeat of a success is `busy` | It must get the first answer |
+| A stream has no failures, holds or channels | Every status that an answer has shown, past the first, must be in an event |
+| A pending splice-out is spendable | What a live candidate or a queued request takes out is not |
+| The history of forwards is one gap | A gap excuses a forward only if two machines were out together |
