@@ -248,7 +248,7 @@ func (h *host) readHistory(call *group.Call) bool {
 
 // advance does the work of moves, after the shard's own.
 func (h *host) advance() (wake time.Time) {
-	wake = group.Sooner(h.reportFounded(), h.source.advance())
+	wake = group.Sooner(h.reportFounded(), h.source.advance(h.prepareHandover))
 	wake = group.Sooner(wake, h.target.advance())
 	if h.dirty {
 		h.react()

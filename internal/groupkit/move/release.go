@@ -15,6 +15,21 @@ type Releaser interface {
 	Release() bool
 }
 
+// Preparer is a shard with something to store before it hands slots over.
+type Preparer interface {
+	// PrepareHandover follows the shard's last Step with those slots. What it writes reaches the target ahead of the handover.
+	PrepareHandover()
+}
+
+func (h *host) prepareHandover() {
+	if !h.serving() {
+		return
+	}
+	if app, able := h.tenant.app.(Preparer); able {
+		app.PrepareHandover()
+	}
+}
+
 // release reports whether the shard has let go of the slots that were handed over in this Step, and goes on.
 func (h *host) release() bool {
 	t, left := h.tenant, h.dir.Mine()

@@ -206,7 +206,7 @@ func (s *source) preserve(key []byte) {
 }
 
 // advance follows each of the shard's Steps. It returns when it is next due, or the zero time.
-func (s *source) advance() (wake time.Time) {
+func (s *source) advance(prepareHandover func()) (wake time.Time) {
 	out := s.Out
 	switch {
 	case out == nil || out.Stage >= handed:
@@ -223,6 +223,9 @@ func (s *source) advance() (wake time.Time) {
 		s.enter(draining)
 		s.send(true)
 	case out.Stage == draining && !out.Unconfirmed:
+		if !out.handedOver() {
+			prepareHandover()
+		}
 		s.send(false)
 		s.handOver()
 	case len(s.rows) > 0:

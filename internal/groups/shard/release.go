@@ -1,10 +1,19 @@
 package shard
 
 import (
+	"math"
 	"slices"
 
 	"harborlane.example/spliced/internal/network/peer"
+	"harborlane.example/spliced/internal/protocol/channel"
 )
+
+// PrepareHandover implements move.Preparer.
+func (s *shard) PrepareHandover() {
+	for _, e := range s.table.Active() {
+		s.htlcSwitch.Recovery.Bequeath(channel.SettledBetween(e.Channel, math.MinInt32, math.MaxInt32))
+	}
+}
 
 // Release implements move.Releaser. It follows the Step in which some of the shard's slots were handed to another
 // group, and drops them from memory without writing or sending anything for them. The other peers notice nothing.

@@ -168,3 +168,28 @@ func TestARestoredHubCollectsAForwardThatWasFollowingAMove(t *testing.T) {
 		})
 	}
 }
+
+// The payee's channel is current at the target, so nothing asks the payee for what only the source had.
+func TestAnOverriddenShardCollectsAForwardThatWasSettledBeforeItsPayeeMoved(t *testing.T) {
+	t.Parallel()
+	for name, payee := range map[string]rig.Options{"spliced": {}, "standard": {Features: rig.Standard(), AnchorReserve: 100_000}} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			w := newMixedTown(t, rig.Options{Shards: 1}, rig.Options{}, payee)
+			p := w.payer.Hold(w.payee, stake.Msat())
+			w.Run()
+			source, held := w.payer.Far.Shard(), w.hub.Backup()
+			w.payer.Stop()
+			p.Settle()
+			w.Advance(time.Minute)
+			require.Equal(t, op.InvoicePaid, invoiceOf(w.payee, p).Status)
+			w.hub.Move(w.hub.SlotsOf(w.payee.Node))
+			w.hub.OverrideOne(source, held)
+			w.payer.Restart()
+			w.Heal()
+			w.Advance(time.Minute)
+			w.Mine(6)
+			require.Equal(t, op.PaymentSucceeded, w.status(w.payer, p))
+		})
+	}
+}

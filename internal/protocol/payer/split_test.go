@@ -55,3 +55,19 @@ func TestAnOverriddenShardWaitsForPartsThatHaveMoved(t *testing.T) {
 	b.accept()
 	require.True(t, w.agree(b))
 }
+
+// The payer and the routing peers shared a shard when the preimage came, so no other had a copy.
+func TestAnOverriddenShardCollectsForPartsThatWereSettledBeforeTheyMoved(t *testing.T) {
+	t.Parallel()
+	w := newNetwork(t, setup{hub: rig.Options{Shards: 1}})
+	b, _, held := w.settledUnheard()
+	source := w.phone.Far.Shard()
+	w.phone.Stop()
+	w.hub.Move(w.hub.SlotsOf(w.out[0].Far.Node, w.out[1].Far.Node))
+	w.hub.OverrideOne(source, held)
+	w.phone.Restart()
+	w.settle()
+	w.pass(10)
+	w.succeeded(b.at(w.phone.Node), price.Fee(large))
+	require.Greater(t, w.held(), w.began)
+}

@@ -56,11 +56,15 @@ func paidPartsAt(horizon uint32) []byte {
 
 // keep stores a preimage until its payment expires, since an override may take back the payment's shard.
 func (c *carrier) keep(origin []byte, preimage *ln.Preimage) {
-	rec, part := c.rec, htlc.ReadPart(origin)
-	if rec.shard.ShardOfPayment(part.Of) != rec.env.Self() {
-		rec.env.Put(append(paidPartsAt(part.Horizon), origin...), preimage[:])
-		c.firstHorizon = min(c.firstHorizon, part.Horizon)
+	if c.rec.shard.ShardOfPayment(htlc.ReadPart(origin).Of) != c.rec.env.Self() {
+		c.store(origin, preimage)
 	}
+}
+
+func (c *carrier) store(origin []byte, preimage *ln.Preimage) {
+	horizon := htlc.ReadPart(origin).Horizon
+	c.rec.env.Put(append(paidPartsAt(horizon), origin...), preimage[:])
+	c.firstHorizon = min(c.firstHorizon, horizon)
 }
 
 func (c *carrier) tick() {

@@ -64,6 +64,15 @@ func (rec *Recovery) Untold(settled *htlc.Settled, from group.Index) {
 	}
 }
 
+// Bequeath takes the settled HTLCs that their payers have yet to sign for, just before a handover, and stores their preimages
+// where the target gets them. A payee that moves stays current, so nothing would show that an override here had lost them.
+func (rec *Recovery) Bequeath(settled []*htlc.Settled) {
+	for _, s := range settled {
+		s.Amount = 0 // as in copyUntold
+		rec.carrier.store(copyOf(s).Origin, &s.Preimage)
+	}
+}
+
 // TakesResult is shown the outcome of each part. It takes those that are second copies, and so belong to no payment.
 func (rec *Recovery) TakesResult(r *switchkit.PartResult) bool {
 	(*lostRelays)(rec).book(r)
