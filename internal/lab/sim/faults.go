@@ -365,6 +365,7 @@ func (w *world) reorg() {
 	}
 	w.say("chain", "REORG of %d blocks", depth)
 	w.count("reorgs")
+	w.reorgedTo = w.chain.Tip().Height
 	for _, n := range w.nodes {
 		n.noteEstimates(w.chain.Tip().Height)
 	}

@@ -16,6 +16,8 @@ const (
 	largeClaims     ln.Sat = 100_000
 	// earlyClaimGrace is twice the blocks that the hub gives a payer to sign.
 	earlyClaimGrace = 12
+	// gapGrace is the most that a gap adds: a quarter of the blocks until the expiry, of which it may see 96.
+	gapGrace = earlyClaimAhead / 3
 )
 
 // mayCloseEarly reports whether the hub's end may have large plain HTLCs to claim, within those blocks of their expiry.
@@ -46,7 +48,11 @@ func (w *world) checkEarlyClaims() {
 		} else {
 			w.count("blocks with large plain HTLCs to claim early")
 		}
-		if e.unclaimedFor > earlyClaimGrace {
+		allowed := earlyClaimGrace
+		if int(w.chain.Tip().Height-w.reorgedTo) < e.unclaimedFor+gapGrace { // A reorg's blocks come together, as after a gap.
+			allowed += gapGrace
+		}
+		if e.unclaimedFor > allowed {
 			e.fail("%v has not closed for %d sat of plain HTLCs that expire within %d blocks", e, sum, earlyClaimAhead)
 		}
 	}

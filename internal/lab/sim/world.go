@@ -25,6 +25,8 @@ const ms = time.Millisecond
 type world struct {
 	// reorgedFundings says that the run has had a reorg of final blocks, which nodes must log as an error.
 	reorgedFundings bool
+	// reorgedTo is the tip that the last shallow reorg left.
+	reorgedTo int32
 	Options
 	rand     *rand.Rand
 	curve    *curve.Batch
