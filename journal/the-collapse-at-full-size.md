@@ -56,3 +56,15 @@ but 12,311 channels could be checked only to within what was under way on them. 
 So a power cut and a starved machine left three of five for a load that needs four. That is two faults where the workload asks for one, and the rule for a slow machine is older than this round.
 But the hub made it worse: **a slow machine gives its leads to machines that have no descriptors for their peers,** and a machine that returns takes none until it has copied every group.
 We have not ruled out that the shorter `retry_after` or the line of unread payments adds to it. The next step is the same scene on one host, with few descriptors, against 0.6.0.
+
+## Why it stayed full
+
+The logs of that run say more than we first read in them.
+
+- The three heirs had 15 or 16 shards of about 1,060 peers each, which is 89% to 95% of their descriptors. The plan allowed anything under 99%.
+- The returning machine had copied three of one heir's groups 56 s after the cut, and got them 40 s later. The other two heirs gave it nothing until the lab took the peers away. The plan lets a full machine hand over to one that is copying,
+  so it cannot have seen them as full. Since [brink-3](bugs/brink-3-payers-are-sent-away-for-longer-than-an-overload-lasts.md), callers in line did not count, and 179 of them are enough to hide a full machine. This is inferred, since the logs lack the counts.
+- The slow machine refused peers with two shards, and the returning one within 3 s of its first lead. So their descriptors went to callers that belonged elsewhere.
+- A minute after the load had ended, every machine still spent over 2 cores in the kernel, as at the peak. That was the refused peers' dials.
+
+[million-3](bugs/million-3-a-full-machine-does-not-know-it.md) has the fix. We did not make a full machine close idle links for peers that payments wait for. That would break the promise that it serves those that it has, and each closed phone would dial again at once.

@@ -40,6 +40,11 @@ func (d door) Detour(id ln.NodeID) string {
 	return ""
 }
 
+func (d door) Full(id ln.NodeID) bool {
+	leader, ok := d.leaderOf(id)
+	return ok && d.cfg.Host.Full(leader)
+}
+
 func (d door) Referred(id ln.NodeID) {
 	if leader, ok := d.leaderOf(id); ok {
 		d.cfg.Host.Referred(leader)

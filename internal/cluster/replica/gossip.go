@@ -157,6 +157,9 @@ func (h *Host) conditions(machines int) []balance.Condition {
 	return all
 }
 
+// Full reports whether another machine has said that it has no room for more peers.
+func (h *Host) Full(machine int) bool { return h.heard(machine).Crowd.Full() }
+
 func (h *Host) crowd() (c balance.Crowd) {
 	if d := h.gossip.door.Load(); d != nil {
 		c.Open, c.Most = (*d).Connections()

@@ -26,6 +26,8 @@ const (
 	// Limits.Handshake, so that a slow path or a busy hub still gets through.
 	firstDialTimeout = 3 * time.Second
 	maxRedirects     = 3
+	// One pass in thoroughEvery asks every machine, in case the first that answers is wrong about the leader.
+	thoroughEvery = 8
 	// handOverAfter is how long a peer's shard must lead elsewhere before we stop keeping the peer.
 	// A new leader here calls Keep again.
 	handOverAfter = 30 * time.Second
@@ -181,7 +183,7 @@ func (k *keeper) connect(ctx context.Context, failures int) (*session, error) {
 	k.shunned = ""
 	began := time.Now()
 	// Only the first pass is wary. After it the hub may be in a storm, which more handshakes would feed.
-	s, err := k.pass(ctx, dialPlan{addrs: addrs, timeout: timeout, wary: failures == 0})
+	s, err := k.pass(ctx, dialPlan{addrs: addrs, timeout: timeout, wary: failures == 0, brief: failures%thoroughEvery != 0})
 	// After a pass that was quick, the order has cost nothing. A hub that is restarting as a whole will
 	// most likely serve us where it did before.
 	if s == nil && err != nil && time.Since(began) >= k.m.cfg.Limits.LeaderWait {
@@ -205,6 +207,9 @@ type dialPlan struct {
 	timeout time.Duration
 	// wary has the other machines asked while the first is slow to answer.
 	wary bool
+	// brief ends the pass when a machine sends us to one that keeps turning us away. The others would say the same, and the
+	// peers of one full machine would fill all their doors.
+	brief bool
 	// doubted is the machine that is being asked about. A redirect to it is the answer.
 	doubted string
 }
@@ -236,9 +241,11 @@ func (k *keeper) pass(ctx context.Context, r dialPlan) (s *session, err error) {
 				forgiven := refused.forgive(next)
 				if forgiven {
 					tried = slices.DeleteFunc(tried, func(addr string) bool { return addr == next })
+				} else if r.brief && refused.has(next) {
+					return nil, err
 				}
-			} else {
-				refused.note(addr, err)
+			} else if again := refused.note(addr, err); again && r.brief {
+				return nil, fmt.Errorf("%q: %w", addr, err)
 			}
 			err, addr = fmt.Errorf("%q: %w", addr, err), next
 		}
@@ -249,11 +256,18 @@ func (k *keeper) pass(ctx context.Context, r dialPlan) (s *session, err error) {
 // refusals has when each address first turned us away in a pass, or the zero time once it has been given a second try.
 type refusals map[string]time.Time
 
-func (r refusals) note(addr string, err error) {
+// note reports whether the address had turned us away before.
+func (r refusals) note(addr string, err error) (again bool) {
 	failure, fromNetwork := errors.AsType[net.Error](err)
-	if _, again := r[addr]; !again && (!fromNetwork || !failure.Timeout()) {
+	if again = r.has(addr); !again && (!fromNetwork || !failure.Timeout()) {
 		r[addr] = time.Now()
 	}
+	return again
+}
+
+func (r refusals) has(addr string) bool {
+	_, has := r[addr]
+	return has
 }
 
 func (r refusals) forgive(addr string) bool {

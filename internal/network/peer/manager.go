@@ -63,6 +63,7 @@ type Manager struct {
 	sockets  map[net.Conn]struct{}
 	dialling int // sockets that are not yet connected
 	guests   guests
+	jam      jam
 	links    map[ln.NodeID]*session
 	ways     ways // of the links
 	kept     map[ln.NodeID]*keeper

@@ -10,6 +10,8 @@ import (
 type Siblings interface {
 	// Detour returns the address of a machine to relay a peer through, if this one has no link to that of the peer's leader.
 	Detour(ln.NodeID) (addr string)
+	// Full reports whether the machine of the peer's leader has no room for more peers.
+	Full(ln.NodeID) bool
 	// Referred is told of each peer that is redirected or relayed, and Arrived of each handshake at our own door.
 	Referred(ln.NodeID)
 	Arrived()
@@ -19,6 +21,7 @@ type Siblings interface {
 type onlyChild struct{}
 
 func (onlyChild) Detour(ln.NodeID) string { return "" }
+func (onlyChild) Full(ln.NodeID) bool     { return false }
 func (onlyChild) Referred(ln.NodeID)      {}
 func (onlyChild) Arrived()                {}
 

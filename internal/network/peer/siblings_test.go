@@ -14,10 +14,12 @@ import (
 type siblings struct {
 	detour            string
 	referred, arrived atomic.Int32
+	full              atomic.Bool
 }
 
 func (s *siblings) Detour(ln.NodeID) string { return s.detour }
 func (s *siblings) Referred(ln.NodeID)      { s.referred.Add(1) }
+func (s *siblings) Full(ln.NodeID) bool     { return s.full.Load() }
 func (s *siblings) Arrived()                { s.arrived.Add(1) }
 
 func (s *siblings) attach(c *Config) { c.Siblings = s }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"net"
+	"time"
 
 	"harborlane.example/spliced/internal/sys/socket"
 )
@@ -11,12 +12,19 @@ import (
 var errFull = errors.New("this machine has too many connections")
 
 // Sockets returns how many are held for good, and from how many on callers are refused. Strangers give way, and callers
-// that no shard has vouched for yet may belong to another machine, or have given up.
+// that no shard has vouched for yet may belong to another machine, or have given up. They count only once the door is jammed.
 func (m *Manager) Sockets() (open, most int) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	return len(m.sockets) - m.guests.sockets(), m.cfg.Limits.Sockets
+	open, most = m.vouchedFor(), m.cfg.Limits.Sockets
+	if m.jam.holds(time.Now(), open, most) {
+		open = max(open, most)
+	}
+	return open, most
 }
+
+// vouchedFor needs mu.
+func (m *Manager) vouchedFor() int { return len(m.sockets) - m.guests.sockets() }
 
 // accept takes charge of a caller's socket, or closes it if the Manager is closed, or is full and can make no room.
 func (m *Manager) accept(socket net.Conn) (taken, full bool) {
@@ -24,6 +32,7 @@ func (m *Manager) accept(socket net.Conn) (taken, full bool) {
 	defer m.mu.Unlock()
 	full = m.held() >= m.cfg.Limits.Sockets
 	if !m.makeRoom(m.cfg.Limits.Sockets, sourceOf(socket)) {
+		m.jam.refuse(time.Now(), m.vouchedFor(), m.cfg.Limits.Sockets)
 		socket.Close()
 		return false, full
 	}

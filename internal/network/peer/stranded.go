@@ -104,7 +104,8 @@ func (r *redirects) forget(peer ln.NodeID) {
 
 // redirect sends a visitor to its leader, or takes it there if it is stranded and the leader agrees.
 func (m *Manager) redirect(v *visitor, addr string) error {
-	if m.Congested() { // The peer may come back only because the leader's door has ignored it, and a relay would double its packets for good.
+	// The peer may come back only because the leader's door has ignored or refused it. A relay would double its packets and take two more sockets.
+	if m.Congested() || m.siblings().Full(v.peer) {
 		m.redirects.forget(v.peer)
 	} else if v.stranded = m.redirects.stranded(v.peer, addr, time.Now()); v.stranded {
 		if v.rescues = m.redirects.rescuesOf(v.peer); m.relay(v, addr) == nil {

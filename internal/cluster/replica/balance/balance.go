@@ -34,15 +34,6 @@ func (s Standing) Present() bool { return s == Ready || s == Unfit }
 // maxArrivals is how many groups a machine copies at once.
 const maxArrivals = 4
 
-// Crowd is a machine's connections, and the most that it can have. The zero Crowd has no limit.
-type Crowd struct {
-	Open int `cbor:"1,keyasint"`
-	Most int `cbor:"2,keyasint"`
-}
-
-// Full allows for the few places that peers have just left.
-func (c Crowd) Full() bool { return c.Most > 0 && c.Open >= c.Most-c.Most/100 }
-
 // Condition is what a machine says of itself.
 type Condition struct {
 	Crowd
@@ -230,27 +221,6 @@ func (p *planner) present() (n int) {
 		}
 	}
 	return n
-}
-
-// countPeers counts those who have yet to follow their shard, or to come back, as if they had. Only the
-// connections that a machine really has make it full, since a handover would cut those off.
-func (p *planner) countPeers(conditions []Condition) {
-	var peers, awaited, slots int
-	for i, c := range conditions {
-		peers, awaited, slots = peers+c.Open, max(awaited, c.Awaited), slots+p.machines[i].slots
-	}
-	p.perSlot = float64(peers+awaited) / float64(max(slots, 1))
-	for i, c := range conditions {
-		m := &p.machines[i]
-		m.Condition, m.expected = c, max(c.Open, p.peers(m.slots))
-	}
-}
-
-func (p *planner) peers(slots int) int { return int(p.perSlot * float64(slots)) }
-
-// hasRoom reports whether a machine can lead another group and not be full.
-func (p *planner) hasRoom(m machine, g core.Status) bool {
-	return !Crowd{m.expected + p.peers(slots(g)), m.Most}.Full()
 }
 
 func (p *planner) wish(g core.Status, w core.Wish) {
