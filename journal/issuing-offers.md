@@ -47,7 +47,7 @@ Such a message always goes by the shard's mailbox, since a suspended app's link 
 go-ethereum, whose libsecp256k1 we link, ships the sources of `schnorrsig` and `extrakeys`, but does not compile them. They use static functions of `secp256k1.c`, so they must be in its translation unit, and no `#include` of ours can name the module cache.
 Copying the library into this repository would give two copies with the same symbols. Among the Go modules at hand, none bundles it with those modules on.
 
-So btcec signs, in variable time, and only with the offer's own key. That key is a MAC output, so it says nothing of the seed or the node key. Whoever learned it could sign invoices for that one offer, but would still have to receive the requests, which are encrypted to the phone.
+So btcec signed at first, in variable time, and only with the offer's own key ([roll-24](bugs/roll-24-an-offers-key-signs-in-variable-time.md) has ended that). That key is a MAC output, so it says nothing of the seed or the node key. Whoever learned it could sign invoices for that one offer, but would still have to receive the requests, which are encrypted to the phone.
 The blinded key of the path's last hop would have saved 35 bytes of the offer, but it is a multiple of the node key.
 
 ## What the real programs showed

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"slices"
 
-	"github.com/btcsuite/btcd/btcec/v2"
 	"github.com/btcsuite/btcd/btcec/v2/schnorr"
 	"github.com/btcsuite/btcd/chainhash/v2"
 
@@ -54,18 +53,17 @@ func (s stream) digest(tag string) []byte {
 	return chainhash.TaggedHash([]byte(tag), s.merkleRoot()[:])[:]
 }
 
-// signed returns the stream with a layout's records and a signature. btcec does not sign in constant time, so the key must guard no money.
+// signed returns the stream with a layout's records and a signature.
 func (s stream) signed(tag string, key curve.Scalar, layout func(*lnwire.Coder)) ([]byte, error) {
 	s, err := s.extend(layout)
 	if err != nil {
 		return nil, err
 	}
-	secret, _ := btcec.PrivKeyFromBytes(key[:])
-	sig, err := schnorr.Sign(secret, s.digest(tag), schnorr.CustomNonce([32]byte{}))
-	if err != nil {
-		return nil, err
+	sig, ok := curve.SignSchnorr(key, [32]byte(s.digest(tag)))
+	if !ok {
+		return nil, errors.New("the key cannot sign")
 	}
-	s, err = s.extend((*signature)(sig.Serialize()).layout)
+	s, err = s.extend((*signature)(&sig).layout)
 	return s.encode(), err
 }
 

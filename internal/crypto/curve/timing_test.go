@@ -115,6 +115,7 @@ func timeSecrets(t *testing.T, fast backend) {
 		}
 		steady("AddScalars", 8, each(AddScalars))
 		steady("MulScalars", 8, each(MulScalars))
+		steady("SignSchnorr", 1, func(secrets []Scalar) { SignSchnorr(secrets[0], public) })
 		steady("Invert", 1, each(func(a, _ Scalar) Scalar { return modular.N.Invert(a.number()).Bytes() }))
 	}
 	for _, k := range []kind{kindSign, kindMul} {

@@ -100,8 +100,7 @@ func (s *acceptor) offerPathID(id []byte) []byte {
 	return secret[:16]
 }
 
-// withIssuer completes an offer, and returns the key that signs its invoices. That key depends on every term, so nobody can alter
-// one, and it guards no funds, since BIP 340 signing is not constant-time here.
+// withIssuer completes an offer, and returns the key that signs its invoices. That key depends on every term, so nobody can alter one.
 func (s *acceptor) withIssuer(terms bolt12.OfferTerms) (_ *bolt12.Offer, key curve.Scalar, _ error) {
 	terms.IssuerID = ln.NodeID{}
 	bare, err := bolt12.NewOffer(terms)
