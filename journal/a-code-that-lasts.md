@@ -20,7 +20,7 @@ Anybody who knows the address causes a wake, a signature and a row.
 | The phone's battery | One wake in 10 s, and 30 in any hour. The count is in memory, so a failover begins it again. A request every 2 s for two hours gave 60 wakes |
 | The phone's disk and history | 16 unpaid invoices. They have no event and no row in a listing until they are paid, and are deleted when they expire |
 
-With 16 unpaid, refusing the next would let a stranger shut out every payer for ten minutes with 16 requests. Withdrawing the oldest at once would let it cancel an honest payer's invoice before that is paid. So an invoice keeps its place for a minute.
+With 16 unpaid, refusing the next would let a stranger shut out every payer for ten minutes with 16 requests. Withdrawing the oldest at once would let it cancel an honest payer's invoice before that is paid. So an invoice kept its place for a minute, until [bolts-18](bugs/bolts-18-an-addresss-invoice-is-cancelled-after-a-minute.md) made the row needless.
 A flood that goes on still shuts payers out, and so does one that uses up the hour's wakes. Only the provider's proxy can tell the payers apart.
 
 ## The server

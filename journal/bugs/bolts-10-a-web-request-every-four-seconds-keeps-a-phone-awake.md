@@ -1,9 +1,13 @@
-# bolts-10: a web request every four seconds keeps a phone awake
+# bolts-10: a web request every four seconds kept a phone awake
 
-**Open, and no fix has been tried.** It is of rank 2. Found in 0.6.0 by the model that tested offers and addresses, on the real programs.
+Found by the model that tested offers and addresses.
 
 **How it showed.** Requests to its Lightning address kept each of its runs from ending before the deadline.
 
-**Cause.** `../shared/bugs-0.6/bolts/README.md` has the tester's account of it, and a lead for the fix.
+**Cause.** Each invoice gave its payer a new turn of 5 s.
 
-**Test.** `TestOpenBugScripts/bolts-10` plays its script, and is expected to fail.
+**Fix.** Payers' turns end within 10 s of the first, and the next begin a minute after it, or at the next start or resumption (`seller.awaitPayer`). That holds for offers too.
+
+**Test.** `TestRequestsForInvoicesDoNotKeepAWalletRunning`.
+
+**Cost.** A payer who asks later in that minute may need a second wake.

@@ -1,9 +1,13 @@
-# bolts-18: an address's invoice is cancelled after a minute
+# bolts-18: an address's invoice was cancelled after a minute
 
-**Open, and no fix has been tried.** It is of rank 2. Found in 0.6.0 by the model that tested offers and addresses, on the real programs.
+Found by the model that tested offers and addresses.
 
 **How it showed.** An invoice that was good for ten minutes was `rejected` when it was paid after 65 s.
 
-**Cause.** `../shared/bugs-0.6/bolts/README.md` has the tester's account of it, and a lead for the fix.
+**Cause.** A wallet kept 16 unpaid invoices, and withdrew the oldest for a new one.
 
-**Test.** `TestOpenBugScripts/bolts-18` plays its script, and is expected to fail.
+**Fix.** The terms are now the invoice's payment secret, and the preimage is a MAC of that, so a payment can make the row, as for an offer. The payment's metadata would have had more room, but needs a payer that supports it. The first 16 unpaid invoices still get a row at once, because only that keeps their text.
+
+**Test.** `TestARequestedInvoiceCanBePaidOnceHoweverManyAreAskedFor`.
+
+**Cost.** The secret has 112 random bits, and not 256. The receipt of an invoice that had no row lacks its text.

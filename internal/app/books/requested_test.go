@@ -1,6 +1,7 @@
 package books_test
 
 import (
+	"encoding/binary"
 	"testing"
 	"time"
 
@@ -127,4 +128,54 @@ func TestAWalletThatHasLostItsPolicyIsNotWokenAgain(t *testing.T) {
 	wire.Cut()
 	require.Equal(t, op.NotFound, a.request(n, firstAmount).Answer.(*op.Error).Code)
 	require.Zero(t, a.requestWakes())
+}
+
+func TestARequestedInvoiceCanBePaidOnceHoweverManyAreAskedFor(t *testing.T) {
+	a := newArrival(t, waking, rig.Options{})
+	n, _ := a.newcomer()
+	a.setPolicy(n, paysTheFee)
+	var calls []*grouptest.Call
+	for range 40 {
+		calls = append(calls, a.request(n, firstAmount/10))
+		a.Advance(2 * time.Second)
+	}
+	late := a.request(n, firstAmount)
+	n.Restart()
+	a.Heal()
+	a.Advance(8 * time.Minute)
+	for _, call := range []*grouptest.Call{late, calls[0], calls[30]} {
+		a.payRequested(call)
+	}
+	require.Len(t, n.Groups[1].Keys(keyspace.InvoiceRows), 3)
+
+	refused := func(from *rig.Node, pay op.Pay, why string) {
+		pay.Key = a.Key()
+		call := from.ShardOf(pay.Hash[:]).Call(&pay)
+		a.Advance(5 * time.Second)
+		require.Equal(t, op.Rejected, rig.Answer[op.Payment](a.World, call).Failure.Code, why)
+	}
+	refused(a.hub, *a.pay, "a second payer")
+
+	unpaid, err := invoice.Decode(rig.Answer[op.RequestedInvoice](a.World, calls[39]).Text)
+	require.NoError(t, err)
+	pay := op.Pay{Payee: n.ID, Hash: unpaid.Hash, Secret: unpaid.Secret, Amount: unpaid.Amount / 2, FinalDelta: unpaid.FinalDelta, Hints: unpaid.Hints}
+	binary.BigEndian.PutUint64(pay.Secret[8:], uint64(pay.Amount))
+	refused(a.hub, pay, "other terms")
+
+	a.Advance(2 * time.Minute)
+	pay.Secret, pay.Amount = unpaid.Secret, unpaid.Amount
+	refused(a.payer.Node, pay, "too late")
+}
+
+func TestRequestsForInvoicesDoNotKeepAWalletRunning(t *testing.T) {
+	a := newArrival(t, waking, rig.Options{})
+	a.setPolicy(a.phone.Node, paysTheFee)
+	a.Advance(time.Minute)
+	for range 2 {
+		for second := 0; second < 60; second += 4 {
+			require.IsType(t, &op.RequestedInvoice{}, a.request(a.phone.Node, 1000).Answer)
+			require.Equal(t, second < 10, a.phone.Duty() != "", "after %d s", second)
+			a.Advance(4 * time.Second)
+		}
+	}
 }

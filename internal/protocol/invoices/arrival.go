@@ -132,7 +132,7 @@ func asIncoming(hash ln.Hash, parts []lnwire.ArrivalPart) []htlc.Incoming {
 }
 
 // peelArrival returns nil unless each part is a well-formed payment to us. rivals has the places of those that are not the first payer's.
-// It makes the row of an offer's invoice.
+// It makes the row of an invoice that has none yet.
 func (reg *Registry) peelArrival(hash ln.Hash, parts []lnwire.ArrivalPart) (_ *set, rivals []int) {
 	htlcs := asIncoming(hash, parts)
 	if len(htlcs) == 0 || len(htlcs) > maxParts {

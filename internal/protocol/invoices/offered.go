@@ -9,7 +9,6 @@ import (
 
 	"harborlane.example/spliced/internal/base/ln"
 	"harborlane.example/spliced/internal/bolt/onion"
-	"harborlane.example/spliced/internal/contract/group"
 	"harborlane.example/spliced/internal/contract/op"
 )
 
@@ -75,35 +74,41 @@ func (reg *Registry) keepTag(inv *invoice) {
 	}
 }
 
-// adopt makes the row of an offer's invoice, if a payload is for one that has none and has not expired. From then on it is like any
-// other, and so refuses a second payment. Only a wallet issues offers, and its one shard has every hash.
-func (reg *Registry) adopt(hash ln.Hash, payload *onion.Payload, mayBeClaimed bool) {
-	if len(payload.PathID) == 0 {
-		return
-	}
+// offeredTerms returns the invoice that a payload's path_id stands for, or nil. It returns nil too if another invoice of its request has been paid.
+func (reg *Registry) offeredTerms(hash ln.Hash, payload *onion.Payload) *op.AddInvoice {
 	var head offeredHead
 	size, err := binary.Decode(payload.PathID, binary.BigEndian, &head)
-	preimage, expires := reg.preimageOf(payload.PathID, head.Tag[:]), time.Unix(head.Expires, 0)
+	if err != nil || reg.env.Get(tagKey(head.Tag[:])) != nil {
+		return nil
+	}
+	preimage := reg.preimageOf(payload.PathID, head.Tag[:])
 	if preimage.Hash() != hash {
 		preimage = reg.preimageOf(payload.PathID, nil)
 	}
-	if err != nil || preimage.Hash() != hash || !reg.env.Now().Before(expires) && !mayBeClaimed || reg.shard.ShardOf(hash[:]) != reg.env.Self() || reg.invoice(hash) != nil {
+	return &op.AddInvoice{
+		Hash: preimage.Hash(), Preimage: preimage, Secret: payload.Payment.Secret, Amount: head.Amount, FinalDelta: uint32(head.FinalDelta),
+		Description: string(payload.PathID[size:]), ExternalID: hex.EncodeToString(head.Offer[:]), Expires: time.Unix(head.Expires, 0), Requested: true,
+	}
+}
+
+// adopt makes the row of an offer's or an address's invoice, if a payload is for one that has none and has not expired. From then on
+// it is like any other, and so refuses a second payment. Only a wallet has such invoices, and its one shard has every hash.
+func (reg *Registry) adopt(hash ln.Hash, payload *onion.Payload, mayBeClaimed bool) {
+	var add *op.AddInvoice
+	lasts := RequestedFor
+	if len(payload.PathID) > 0 {
+		add, lasts = reg.offeredTerms(hash, payload), OfferedFor
+	} else if payload.Payment != nil && !reg.shard.Hub {
+		add = reg.requestedTerms(payload.Payment.Secret)
+	}
+	if add == nil || add.Hash != hash || !reg.env.Now().Before(add.Expires) && !mayBeClaimed || reg.shard.ShardOf(hash[:]) != reg.env.Self() || reg.invoice(hash) != nil {
 		return
 	}
-	// A lost state may have been paid for it, or this one for another invoice of its request.
-	if reg.restore.Predates(expires.Add(-OfferedFor).Unix()) || reg.env.Get(tagKey(head.Tag[:])) != nil {
+	if reg.restore.Predates(add.Expires.Add(-lasts).Unix()) { // A lost state may have been paid for it.
 		return
 	}
-	if mayBeClaimed {
-		expires = reg.env.Now().Add(adoptedFor)
+	if until := reg.env.Now().Add(adoptedFor); mayBeClaimed || until.Before(add.Expires) {
+		add.Expires = until
 	}
-	add := &op.AddInvoice{
-		Hash: hash, Preimage: preimage, Secret: payload.Payment.Secret, Amount: head.Amount, FinalDelta: uint32(head.FinalDelta),
-		Description: string(payload.PathID[size:]), ExternalID: hex.EncodeToString(head.Offer[:]),
-		Expires: group.Sooner(expires, reg.env.Now().Add(adoptedFor)), Requested: true,
-	}
-	if policy := reg.Receiving(); policy.FeeLimit > 0 {
-		add.FollowPolicy(policy)
-	}
-	reg.addInvoice(add) // It refuses one that was paid and has been pruned, and the payment then finds no invoice.
+	reg.AddRequested(add) // It refuses one that was paid and has been pruned, and the payment then finds no invoice.
 }

@@ -94,24 +94,10 @@ func (reg *Registry) JudgePrice(from ln.NodeID, m *lnwire.PriceOffer) *lnwire.Pr
 	return answer
 }
 
-// AddRequested stores an invoice that a payer has asked for, and reports whether it could.
-func (reg *Registry) AddRequested(add *op.AddInvoice) bool {
-	if reg.shard.Unable() != nil || reg.vaultFull() || reg.dateUnknown() || reg.shard.ShardOf(add.Hash[:]) != reg.env.Self() {
-		return false
-	}
-	_, added := reg.addInvoice(add).(*op.Invoice)
-	return added
-}
-
 // IsOpen reports whether an invoice can still be paid.
 func (reg *Registry) IsOpen(hash ln.Hash) bool {
 	inv := reg.invoice(hash)
 	return inv != nil && inv.Status == op.InvoiceOpen
-}
-
-// WithdrawRequested cancels an invoice of which no payment is under way, and reports whether it has.
-func (reg *Registry) WithdrawRequested(hash ln.Hash) bool {
-	return reg.IsOpen(hash) && reg.sets[hash] == nil && reg.cancel(reg.invoice(hash)) == nil
 }
 
 // leavesNoTrace reports whether a status is kept out of the events and the listings. Strangers ask for such invoices,

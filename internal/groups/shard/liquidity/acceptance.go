@@ -31,10 +31,10 @@ type Invoices interface {
 	Receiving() *op.Receiving
 	SetReceiving(op.Receiving)
 	JudgePrice(from ln.NodeID, m *lnwire.PriceOffer) *lnwire.PriceAnswer
+	SealRequested(*op.AddInvoice) bool
 	AddRequested(*op.AddInvoice) bool
 	Seal(invoices.Offered) (pathID []byte, hash ln.Hash)
 	IsOpen(ln.Hash) bool
-	WithdrawRequested(ln.Hash) bool
 }
 
 // acceptance is an offer to which we have given our preimage. We repeat that on each connection until the hub says what came of it.

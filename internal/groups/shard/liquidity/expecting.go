@@ -5,14 +5,20 @@ import (
 	"time"
 
 	"harborlane.example/spliced/internal/base/ln"
+	"harborlane.example/spliced/internal/contract/group"
 	"harborlane.example/spliced/internal/contract/op"
 	"harborlane.example/spliced/internal/protocol/channel"
 )
 
 // An app that was woken for a first payment has no channel or HTLC that shows it. This file tells it to keep running.
 
-// sellersTurn is the time for a seller to begin on a payment that it holds, or to offer it over the channel that it has opened.
-const sellersTurn = 2 * time.Second
+const (
+	// sellersTurn is the time for a seller to begin on a payment that it holds, or to offer it over the channel that it has opened.
+	sellersTurn = 2 * time.Second
+	// payersTurn keeps a woken app running for the payment that is likely to follow an invoice, which spares it a second wake.
+	// Anybody can ask for invoices, so those turns end within payersShare of the first, and others begin only after payersRound.
+	payersTurn, payersShare, payersRound = 5 * time.Second, 10 * time.Second, time.Minute
+)
 
 // seller is a peer from which we have ordered, or that owes us.
 type seller struct {
@@ -22,6 +28,8 @@ type seller struct {
 	awake time.Time
 	// turnEnds is when its silence shows that it holds no payment for us, or that it cannot be reached.
 	turnEnds time.Time
+	// roundBegan is when the first of the present payers got its turn.
+	roundBegan time.Time
 	// announced holds the payments for which it has said that it will open a channel.
 	announced []ln.Hash
 	// orderedOn is the connection on which it has been sent our standing order.
@@ -36,6 +44,14 @@ func (p *seller) expect(until time.Time) {
 	if until.After(p.turnEnds) {
 		p.turnEnds = until
 	}
+}
+
+// awaitPayer gives a turn to a payer who has just been given an invoice.
+func (p *seller) awaitPayer(now time.Time) {
+	if now.Sub(p.roundBegan).Abs() >= payersRound {
+		p.roundBegan = now
+	}
+	p.expect(group.Sooner(now.Add(payersTurn), p.roundBegan.Add(payersShare)))
 }
 
 // loadSeller is for a start, after which a seller has yet to connect.
@@ -60,7 +76,7 @@ func (s *acceptor) followSellers() (due time.Time) {
 	s.sellers = slices.DeleteFunc(s.sellers, func(p *seller) bool { return !s.invoices.Receiving().Names(p.id) && !s.Trusts(p.id) && !s.owes(p) })
 	for _, p := range s.sellers {
 		if !p.awake.Equal(awake) {
-			p.conn, p.awake, p.turnEnds = nil, awake, now.Add(answerTimeout)
+			p.conn, p.awake, p.turnEnds, p.roundBegan = nil, awake, now.Add(answerTimeout), time.Time{}
 		}
 		switch conn := s.peers.Conn(p.id); {
 		case conn == nil:

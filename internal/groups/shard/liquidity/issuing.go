@@ -82,7 +82,7 @@ func (s *acceptor) answerOffer(r *op.AnswerOffer) any {
 	} else if err != nil {
 		return op.Errorf(op.Invalid, "%v", err)
 	}
-	s.seller(hub).expect(s.shared.Now.Add(payersTurn))
+	s.seller(hub).awaitPayer(s.shared.Now)
 	return &op.OfferAnswer{Invoice: invoice.Encode()}
 }
 

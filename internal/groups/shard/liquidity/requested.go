@@ -10,23 +10,20 @@ import (
 	"harborlane.example/spliced/internal/bolt/lnwire"
 	"harborlane.example/spliced/internal/contract/keyspace"
 	"harborlane.example/spliced/internal/contract/op"
+	"harborlane.example/spliced/internal/protocol/invoices"
 )
 
 // This file is the wallet's end of a request for an invoice. Anybody who knows its Lightning address can cause one,
-// so those that nobody pays are bounded, and leave no trace.
+// so those that nobody pays need no row, and leave no trace.
 
 const (
 	// OpeningBlocks may be found while a payment's channel is opened, so its invoice asks for that many more.
 	OpeningBlocks = 2
-	// requestedFor is how long a requested invoice lasts, and requestedAtLeast how long if a newer one needs its place.
-	requestedFor     = 10 * time.Minute
-	requestedAtLeast = time.Minute
-	maxRequested     = 16
-	// payersTurn keeps a woken app running for the payment that is likely to follow, which spares it a second wake.
-	payersTurn = 5 * time.Second
+	// maxRequested bounds the unpaid invoices that have a row, and so are listed with their text once they are paid.
+	maxRequested = 16
 )
 
-// requested lists the invoices of this kind that may be unpaid, oldest first.
+// requested lists the invoices of this kind that have a row and may be unpaid, oldest first.
 type requested struct {
 	Invoices []requestedInvoice `cbor:"1,keyasint"`
 }
@@ -71,52 +68,43 @@ func (s *acceptor) hasRoom(hub ln.NodeID, amount ln.Msat) bool {
 	return s.inParts(hub, amount) != nil || slices.ContainsFunc(s.channelsWith(hub), func(c op.Channel) bool { return c.Receivable >= amount })
 }
 
-// makeRequested stores an invoice and returns its text, which is empty if it can make none now.
+// makeRequested returns the text of a new invoice, which is empty if it can make none now.
 func (s *acceptor) makeRequested(hub ln.NodeID, m *lnwire.InvoiceRequest, policy *op.Receiving, order *placed, parts []op.Channel) string {
-	list, ok := s.makeRoomForRequested()
-	if !ok {
+	created := s.shared.Date().Truncate(time.Second)
+	add := &op.AddInvoice{Amount: m.Amount, FinalDelta: s.finalDelta, Expires: created.Add(invoices.RequestedFor)}
+	if !s.invoices.SealRequested(add) {
 		return ""
 	}
-	add := &op.AddInvoice{Preimage: new(ln.Preimage), Amount: m.Amount, FinalDelta: s.finalDelta, Requested: true}
-	_, _ = s.env.Rand().Read(add.Preimage[:]) // it cannot fail
-	_, _ = s.env.Rand().Read(add.Secret[:])
-	add.Hash = add.Preimage.Hash()
 	inv := invoice.Invoice{
 		Network: s.network, Payee: s.shared.Ring.NodeID(), Amount: m.Amount, DescriptionHash: &m.DescriptionHash, Hash: add.Hash, Secret: add.Secret,
-		Created: s.shared.Date().Truncate(time.Second), Expiry: requestedFor, FinalDelta: s.finalDelta + OpeningBlocks, Features: invoice.OwnFeatures(false),
+		Created: created, Expiry: invoices.RequestedFor, FinalDelta: s.finalDelta + OpeningBlocks, Features: invoice.OwnFeatures(false),
 	}
-	add.Expires = inv.Expires()
 	use := &op.PlaceStandingOrder{Peer: hub, Amount: m.Amount}
 	if policy.FeeLimit > 0 {
-		add.FollowPolicy(policy)
 		use.Until = add.Expires
 	}
 	if inv.Hints = op.HintsTo(parts); parts == nil {
 		inv.Hints = [][]ln.Hop{{s.use(order, use).Hint}}
 	}
 	text, err := inv.Encode(s.shared.Ring.NodeKey())
-	add.Text = text
-	if err != nil || !s.invoices.AddRequested(add) {
+	if err != nil {
 		return ""
 	}
-	list.Invoices = append(list.Invoices, requestedInvoice{Hash: add.Hash, Made: s.shared.Now})
-	s.env.Put([]byte(keyspace.RequestedInvoices), codec.Marshal(list))
-	s.seller(hub).expect(s.shared.Now.Add(payersTurn))
+	add.Text = text
+	s.keepRequested(add)
+	s.seller(hub).awaitPayer(s.shared.Now)
 	return text
 }
 
-// makeRoomForRequested withdraws the oldest unpaid invoice if there are too many. Refusing instead would let a few requests shut out every payer.
-func (s *acceptor) makeRoomForRequested() (list *requested, ok bool) {
-	list = new(requested)
+// keepRequested gives an invoice a row, unless too many are unpaid.
+func (s *acceptor) keepRequested(add *op.AddInvoice) {
+	list := new(requested)
 	if data := s.env.Get([]byte(keyspace.RequestedInvoices)); data != nil {
 		codec.StoredIn(data, list)
 	}
 	list.Invoices = slices.DeleteFunc(list.Invoices, func(r requestedInvoice) bool { return !s.invoices.IsOpen(r.Hash) })
-	for i, r := range list.Invoices {
-		if len(list.Invoices) >= maxRequested && s.shared.Now.Sub(r.Made).Abs() >= requestedAtLeast && s.invoices.WithdrawRequested(r.Hash) {
-			list.Invoices = slices.Delete(list.Invoices, i, i+1)
-			break
-		}
+	if len(list.Invoices) < maxRequested && s.invoices.AddRequested(add) {
+		list.Invoices = append(list.Invoices, requestedInvoice{Hash: add.Hash, Made: s.shared.Now})
+		s.env.Put([]byte(keyspace.RequestedInvoices), codec.Marshal(list))
 	}
-	return list, len(list.Invoices) < maxRequested
 }
