@@ -11,10 +11,14 @@ import (
 	"time"
 
 	"github.com/btcsuite/btcd/address/v2/bech32"
+	"github.com/btcsuite/btcd/chaincfg/v2"
+	"github.com/btcsuite/btcd/chainhash/v2"
 	"github.com/stretchr/testify/require"
 
 	"harborlane.example/spliced/internal/app/api"
 	"harborlane.example/spliced/internal/app/cli/clitest"
+	"harborlane.example/spliced/internal/bolt/bolt12"
+	"harborlane.example/spliced/internal/crypto/curve"
 	pb "harborlane.example/spliced/proto/spliced/v1"
 )
 
@@ -120,6 +124,12 @@ func TestAPhonePaysEachKindOfDestination(t *testing.T) {
 		require.Equal(t, "unsupported", v.alice.Refusal("invoice", "decode", broken).Code)
 	}
 	require.Empty(t, clitest.Answer[pb.DecodeDestinationResponse](v.alice, "decode", onChain+"&lno=lno1qqs").Offer, "the address can still be paid")
+	for expires, shown := range map[time.Time]bool{time.Now().Add(-time.Hour): false, time.Now().Add(time.Hour): true} {
+		offer, err := bolt12.NewOffer(bolt12.OfferTerms{Chains: []chainhash.Hash{*chaincfg.RegressionNetParams.GenesisHash}, IssuerID: curve.Public(curve.Scalar{1}), Expires: expires})
+		require.NoError(t, err)
+		require.Equal(t, shown, clitest.Answer[pb.DecodeDestinationResponse](v.alice, "decode", onChain+"&lno="+offer.String()).Offer != "")
+		require.NotEmpty(t, clitest.Answer[pb.DecodeDestinationResponse](v.alice, "decode", "bitcoin:?lno="+offer.String()).Offer)
+	}
 	require.Equal(t, "amount_sat", v.hub.Refusal("withdraw", onChain, "all").Field)
 	require.EqualValues(t, 50_000, clitest.Answer[pb.WithdrawResponse](v.hub, "pay", onChain).AmountSat)
 	channel := clitest.Answer[pb.ListChannelsResponse](v.alice, "channels").Channels[0].Alias

@@ -60,7 +60,8 @@ func (s *service) destinationView(text string) (*pb.DecodeDestinationResponse, e
 		return nil, err
 	}
 	if uri.Offer != "" { // A bad one spoils no other way to pay.
-		if err := s.addOffer(view, uri.Offer, uri.Amount); err != nil && uri.Address == "" && uri.Lightning == "" {
+		alone := uri.Address == "" && uri.Lightning == ""
+		if err := s.addOffer(view, uri.Offer, uri.Amount, alone); err != nil && alone {
 			return nil, err
 		}
 	}

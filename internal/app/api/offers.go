@@ -31,7 +31,8 @@ func (s *service) PayOffer(ctx context.Context, r *pb.PayOfferRequest) (*pb.PayO
 }
 
 // addOffer completes the view of a destination, unless its offer cannot be paid or asks for more than the amount that is shown.
-func (s *service) addOffer(view *pb.DecodeDestinationResponse, text string, uriAmount ln.Sat) error {
+// An expired one is shown if it is alone, since the repeat of a call that has paid it must still get its answer.
+func (s *service) addOffer(view *pb.DecodeDestinationResponse, text string, uriAmount ln.Sat, alone bool) error {
 	offer, err := node.DecodeOffer(text)
 	if err != nil {
 		return err
@@ -40,6 +41,8 @@ func (s *service) addOffer(view *pb.DecodeDestinationResponse, text string, uriA
 	switch {
 	case !offer.Accepts(*s.node.Params().GenesisHash):
 		return errors.New("is for another network than " + s.node.Params().Name)
+	case !alone && s.node.HasExpired(offer):
+		return errors.New("has expired")
 	case uriAmount != 0 && price >= (uriAmount+1).Msat(), view.AmountMsat != 0 && int64(price) > view.AmountMsat:
 		return errors.New("the URI's offer asks for more than the URI")
 	}

@@ -3,7 +3,9 @@ package node
 import (
 	"context"
 	"slices"
+	"time"
 
+	"harborlane.example/spliced/internal/base/format"
 	"harborlane.example/spliced/internal/base/ln"
 	"harborlane.example/spliced/internal/contract/op"
 )
@@ -13,8 +15,11 @@ var (
 )
 
 // addPaths has a payment go to blinded paths, and lists the channels at which it may begin without a search.
-func (n *Node) addPaths(ctx context.Context, pay *op.Pay, paths []ln.PaymentPath) error {
+func (n *Node) addPaths(ctx context.Context, pay *op.Pay, paths []ln.PaymentPath, expires time.Time) error {
 	pay.Paths, pay.Hints = paths[:min(len(paths), ln.MaxPaymentPaths)], nil
+	if format.Has(format.PathsEnd) {
+		pay.PathsEnd = expires.Unix()
+	}
 	var starts []ln.NodeID
 	for _, p := range pay.Paths {
 		if id := p.Path.Introduction.Node; id != (ln.NodeID{}) && !slices.Contains(starts, id) {

@@ -185,7 +185,7 @@ func (n *Node) payFor(ctx context.Context, r *PayInvoice) (*op.Pay, error) {
 		return pay, err
 	}
 	if len(inv.Paths) > 0 {
-		return pay, n.addPaths(ctx, pay, inv.Paths)
+		return pay, n.addPaths(ctx, pay, inv.Paths, inv.Expires())
 	}
 	short, err := n.usesShortOnions(ctx)
 	pay.ShortOnion, pay.LocalRelay = short && inv.TakesShortOnions(), short

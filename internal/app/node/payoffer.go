@@ -118,6 +118,11 @@ func (n *Node) PayOffer(ctx context.Context, r *PayOffer) (_ *op.Payment, invoic
 	return payment, invoice, err
 }
 
+// HasExpired reports whether an offer is known to have.
+func (n *Node) HasExpired(offer *bolt12.Offer) bool {
+	return !offer.Expires.IsZero() && hasCode(n.checkExpiry("offer", offer.Expires), op.Invalid)
+}
+
 // payForOffer returns the payment even with an error, as payFor does.
 func (n *Node) payForOffer(ctx context.Context, inv *bolt12.Invoice) (*op.Pay, error) {
 	pay := &op.Pay{Payee: inv.Payee, Hash: inv.Hash, Amount: inv.Amount, Issued: inv.Created.Unix(), MultiPart: inv.Features.Has(lnwire.BasicMPP)}
@@ -127,7 +132,7 @@ func (n *Node) payForOffer(ctx context.Context, inv *bolt12.Invoice) (*op.Pay, e
 	if err := n.checkExpiry("invoice", inv.Expires()); err != nil {
 		return pay, err
 	}
-	return pay, n.addPaths(ctx, pay, inv.Paths)
+	return pay, n.addPaths(ctx, pay, inv.Paths, inv.Expires())
 }
 
 // requestInvoice returns the text of an invoice that can be paid. The request depends only on the seed and on name, so an
@@ -177,7 +182,7 @@ func (n *Node) askIssuer(ctx context.Context, request *bolt12.Request) (*messeng
 	switch reply, err := n.issuers.Request(ctx, paths, onion.Content{Type: onion.InvoiceRequest, Body: request.Encode()}); {
 	case err == nil || errors.Is(err, ctx.Err()):
 		return reply, err
-	case errors.Is(err, messenger.ErrNoReply), errors.Is(err, messenger.ErrNoRoute):
+	case errors.Is(err, messenger.ErrNoReply), errors.Is(err, messenger.ErrNoRoute), errors.Is(err, messenger.ErrCrowded):
 		return nil, op.Errorf(op.Unavailable, "the offer's issuer was not reached: %v", err)
 	case errors.Is(err, messenger.ErrOldHub):
 		return nil, op.Errorf(op.Unsupported, "the offer's issuer cannot be asked for an invoice: %v; it needs a newer release", err)

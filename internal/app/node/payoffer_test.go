@@ -221,11 +221,11 @@ func TestAnOldHubIsGivenNoBlindedPath(t *testing.T) {
 	hub := op.Channel{Alias: 1, Peer: ln.NodeID{2}, Status: op.ChannelOpen, Online: true, Trampoline: ln.Policy{BaseFee: 1}}
 	n, _ := scripted(1, 1, func(group.Index, any) any { return &op.Channels{Channels: []op.Channel{hub}} })
 	paths := []ln.PaymentPath{{Path: ln.BlindedPath{Introduction: ln.Waypoint{Node: ln.NodeID{3}}}}}
-	require.True(t, hasCode(n.addPaths(t.Context(), new(op.Pay), paths), op.Unsupported))
+	require.True(t, hasCode(n.addPaths(t.Context(), new(op.Pay), paths, time.Now()), op.Unsupported))
 
 	hub.BlindedRelays = true
 	pay := new(op.Pay)
-	require.NoError(t, n.addPaths(t.Context(), pay, paths))
+	require.NoError(t, n.addPaths(t.Context(), pay, paths, time.Now()))
 	require.Equal(t, hub.Trampoline, pay.Outlets[0].Price)
 }
 

@@ -125,6 +125,14 @@ const (
 	PricedPurchases Feature = 10
 )
 
+// Offers and onion messages.
+const (
+	// PathsEnd is that field of op.Pay.
+	PathsEnd Feature = 10
+	// MessageSenders tells the machine that has an onion message's next link who sent it, and has it post those for a wallet.
+	MessageSenders Feature = 10
+)
+
 // Tokens.
 const (
 	// EarlierSecrets is op.Token.Earlier.

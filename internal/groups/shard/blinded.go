@@ -1,6 +1,8 @@
 package shard
 
 import (
+	"cmp"
+
 	"harborlane.example/spliced/internal/base/ln"
 	"harborlane.example/spliced/internal/contract/op"
 	"harborlane.example/spliced/internal/protocol/channel"
@@ -14,12 +16,16 @@ func (l *links) Introduce(alias ln.ShortID, id uint64) {
 }
 
 // ChannelTo implements htlcswitch.Channels. An unknown alias, unlike none, has a restored shard ask whether it has lost the channel.
-func (l *links) ChannelTo(peer ln.NodeID) ln.ShortID {
-	alias := l.slots.OfKey(peer[:]).Alias(0)
+func (l *links) ChannelTo(peer ln.NodeID, suits func(ln.ShortID) bool) ln.ShortID {
+	alias, open := l.slots.OfKey(peer[:]).Alias(0), ln.ShortID(0)
 	for _, e := range l.choices(0, peer) {
-		if alias = e.Alias; e.Status() == op.ChannelOpen {
-			break
+		switch alias = e.Alias; {
+		case e.Status() != op.ChannelOpen:
+		case suits(alias):
+			return alias
+		default:
+			open = cmp.Or(open, alias)
 		}
 	}
-	return alias
+	return cmp.Or(open, alias)
 }

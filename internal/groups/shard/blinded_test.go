@@ -24,6 +24,8 @@ type blindedScene struct {
 	hop      onion.HopData
 	preimage ln.Preimage
 	pathID   []byte
+	// pathsEnd is as in op.Pay.
+	pathsEnd int64
 }
 
 func newBlindedScene(t *testing.T) *blindedScene {
@@ -42,7 +44,7 @@ func (s *blindedScene) pay() {
 	require.NoError(s.T, err)
 	terms := *s.hop.Relay
 	terms.ExpiryDelta += 200
-	s.payer.Call(&op.Pay{Key: "k", Hash: s.preimage.Hash(), Amount: some, Paths: []ln.PaymentPath{{Path: path, Policy: terms, MinHTLC: 1, MaxHTLC: some}}})
+	s.payer.Call(&op.Pay{Key: "k", Hash: s.preimage.Hash(), Amount: some, PathsEnd: s.pathsEnd, Paths: []ln.PaymentPath{{Path: path, Policy: terms, MinHTLC: 1, MaxHTLC: some}}})
 	s.Run()
 }
 
@@ -140,4 +142,41 @@ func TestAnIntroductionNodeDelaysItsFailure(t *testing.T) {
 	require.Zero(t, failures)
 	s.Advance(time.Second)
 	require.Positive(t, failures)
+}
+
+func TestAPayerAddsNoMoreBlocksThanABlindedInvoiceHasTimeFor(t *testing.T) {
+	for left, blocks := range map[time.Duration]uint32{time.Minute: 0, 15 * time.Minute: 1, 55 * time.Minute: 5, 24 * time.Hour: 6} {
+		s := newBlindedScene(t)
+		s.pathsEnd = s.Now().Add(left).Unix()
+		s.hop.Constraints = &onion.Constraints{MaxExpiry: uint32(s.Chain.Tip().Height) + uint32(s.hop.Relay.ExpiryDelta) + 200 + blocks}
+		s.pay()
+		s.payee.Owns(half + some)
+		require.Equal(t, s.hop.Constraints.MaxExpiry, rig.Last[*lnwire.UpdateAddHTLC](s.payer.Out).Expiry)
+	}
+}
+
+func TestAPathThatNamesANodeMayHaveTheTermsOfAnyChannelToIt(t *testing.T) {
+	for dear := range 2 {
+		s := newBlindedScene(t)
+		ends := []*rig.End{s.payee, s.Open(s.hub, rig.Capacity, 0, s.payee.Node)[0].Far}
+		rig.Ask[op.Channel](s.hub, &op.SetPolicy{Channel: ends[dear].Far.Alias, FeePPM: new(uint32(9000))})
+		s.Advance(11 * time.Minute)
+		s.hop.Channel, s.hop.Next = nil, &s.payee.ID
+		s.pay()
+		require.Equal(t, op.InvoicePaid, rig.Ask[op.Invoice](s.payee.Node, &op.GetInvoice{Hash: s.preimage.Hash()}).Status)
+	}
+}
+
+func TestAWalletDoesNotShowThatAPathHasGuessedItsID(t *testing.T) {
+	s := newBlindedScene(t)
+	first := onion.HopData{Next: &s.hub.ID, Relay: &ln.Policy{}}
+	path, err := onion.Blind(curve.NewBatch(), curve.Scalar{7}, []onion.Hop{
+		{Node: s.payer.ID, Payload: first.Encode()}, {Node: s.hub.ID, Payload: s.hop.Encode()}, {Node: s.payee.ID, Payload: (&onion.HopData{PathID: s.pathID}).Encode()},
+	})
+	require.NoError(t, err)
+	terms := *s.hop.Relay
+	terms.ExpiryDelta += 200
+	s.payer.Call(&op.Pay{Key: "k", Hash: s.preimage.Hash(), Amount: some, Paths: []ln.PaymentPath{{Path: path, Policy: terms, MinHTLC: 1, MaxHTLC: some}}})
+	s.Advance(time.Second)
+	require.Empty(t, rig.Sent[*lnwire.UpdateAddHTLC](s.payee.Far.Out))
 }

@@ -111,10 +111,10 @@ func (*testShard) Unseen(ln.ShortID, uint64) bool    { return false }
 func (*testShard) MayRelay(ln.ShortID, uint64) bool  { return false }
 func (*testShard) CarriesPartOf(htlc.PaymentID) bool { return false }
 
-func (*testShard) Introduce(ln.ShortID, uint64)      {}
-func (*testShard) ChannelTo(ln.NodeID) ln.ShortID    { return 0 }
-func (*testShard) FallbackFor(ln.ShortID) ln.ShortID { return 0 }
-func (*testShard) RoomFor(*htlc.Outgoing) ln.ShortID { return 0 }
+func (*testShard) Introduce(ln.ShortID, uint64)                          {}
+func (*testShard) ChannelTo(ln.NodeID, func(ln.ShortID) bool) ln.ShortID { return 0 }
+func (*testShard) FallbackFor(ln.ShortID) ln.ShortID                     { return 0 }
+func (*testShard) RoomFor(*htlc.Outgoing) ln.ShortID                     { return 0 }
 
 func (*testShard) HoldForOrder(htlc.Outgoing) *op.Error {
 	return op.Errorf(op.NotFound, "there is no such order")

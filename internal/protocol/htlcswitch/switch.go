@@ -53,8 +53,9 @@ type Channels interface {
 	RoomFor(*htlc.Outgoing) ln.ShortID
 	// Introduce notes that an incoming HTLC's onion begins a blinded path here. Its channel then conceals any failure.
 	Introduce(channel ln.ShortID, id uint64)
-	// ChannelTo returns an alias that stands for a peer of this shard in a forward. It names no channel if the peer has none.
-	ChannelTo(ln.NodeID) ln.ShortID
+	// ChannelTo returns an alias that stands for a peer of this shard in a forward, and that suits if an open one does. It names
+	// no channel if the peer has none.
+	ChannelTo(peer ln.NodeID, suits func(ln.ShortID) bool) ln.ShortID
 	// Recalled answers Recall, unless the incoming HTLC is over.
 	Recalled(*htlc.Recalled)
 	// MayRelay and PeerOf are as in payer.Host.
@@ -155,7 +156,7 @@ func New(env group.Env, box *mail.Box, channels Channels, cfg Config) *Switch {
 	sw.policies.StrictDelta = cfg.StrictDelta
 	sw.payer = payer.New(env, (*payerHost)(sw), payer.Config{
 		Self: sw.shard.ID, Key: sw.shard.Key, Slots: cfg.Slots, Routes: cfg.Routes, RoutingPeers: cfg.RoutingPeers, Price: cfg.Trampoline, Feed: cfg.Feed, Meter: cfg.Meter,
-		History: cfg.History, PaidIn: sw.relayed, Log: cfg.Log,
+		Forwards: cfg.Forwards, History: cfg.History, PaidIn: sw.relayed, Log: cfg.Log,
 	})
 	sw.loadPublic()
 	sw.Restore = restore.New(sw.shard)

@@ -25,7 +25,8 @@ func (py *Payer) hide(to *Recipient, paths []ln.PaymentPath) {
 	to.Payee, to.Paths, to.Hints, to.ShortOnion = hiddenPayee, nil, nil, false
 	for _, p := range paths[:min(len(paths), ln.MaxPaymentPaths)] {
 		start := &p.Path.Introduction
-		if start.Node == py.cfg.Self || start.Node == (ln.NodeID{}) {
+		// A node that forwards nothing could be the start only of a path that guesses who the payer is.
+		if py.cfg.Forwards && (start.Node == py.cfg.Self || start.Node == (ln.NodeID{})) {
 			py.skipOwnHop(&p)
 		}
 		if start.Node == (ln.NodeID{}) {
@@ -100,7 +101,11 @@ func (py *Payer) PlanBlinded(o *Order, pay *op.Pay, outlets []op.Outlet, trampol
 	}
 	refusal := errNoPath
 	if trampolines && len(o.To.Paths) > 0 {
-		through, why := Trampolines(pay, outlets)
+		// A hub at which every path begins would use the same channels, at its higher price.
+		through, why := Trampolines(pay, slices.DeleteFunc(slices.Clone(outlets), func(out op.Outlet) bool { return o.To.beginsOnlyAt(out.Peer) }))
+		for i := range through.Ways {
+			o.allowForPaths(&through.Ways[i])
+		}
 		if o.Nearby.Ways = append(o.Nearby.Ways, through.Ways...); why != nil {
 			refusal = why
 		}
@@ -109,6 +114,22 @@ func (py *Payer) PlanBlinded(o *Order, pay *op.Pay, outlets []op.Outlet, trampol
 		return refusal
 	}
 	return nil
+}
+
+func (to *Recipient) beginsOnlyAt(node ln.NodeID) bool {
+	return !slices.ContainsFunc(to.Paths, func(p ln.PaymentPath) bool { return p.Path.Introduction.Node != node || foundInGraph(&p) })
+}
+
+// allowForPaths adds the paths' blocks to a trampoline's price. That is for a route to a payee, whose own delta comes on top, and
+// a path's delta has the payee's in it.
+func (o *Order) allowForPaths(w *Way) {
+	price, blocks := w.price(), int64(0)
+	for _, p := range o.To.Paths {
+		blocks = max(blocks, int64(p.Policy.ExpiryDelta))
+	}
+	most := int64(o.MaxExpiry) - int64(o.To.Expiry) - spareBlocks
+	price.ExpiryDelta = max(price.ExpiryDelta, uint16(min(int64(price.ExpiryDelta)+blocks, most)))
+	w.setPrice(price)
 }
 
 // pathOf returns the path that a hint of a blinded payment stands for, or nil.

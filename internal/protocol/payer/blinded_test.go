@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -121,7 +122,10 @@ func TestAHubAndItsPhonePayToABlindedPath(t *testing.T) {
 	t.Parallel()
 	for name, change := range map[string]func(*hidden){
 		"from a routing peer": func(h *hidden) { h.addPath(0, false, 0) },
-		"from the hub":        func(h *hidden) { h.addPath(0, true, 0) },
+		"from the hub, and a useless one from elsewhere": func(h *hidden) {
+			h.addPath(0, true, 0)
+			h.addPath(1, false, 0).MaxHTLC = 0
+		},
 		"from the hub, by a channel that it does not know": func(h *hidden) { h.addPath(0, true, 0).Path.Introduction = ln.Waypoint{Channel: 1} },
 		"from a channel's end": func(h *hidden) {
 			side := max(0, bytes.Compare(h.w.last[0].ID[:], h.payee.ID[:]))
@@ -234,4 +238,26 @@ func TestAPeerThatOnlyTheGraphNamesGetsNoPartDirectly(t *testing.T) {
 	w.routes.err = route.ErrNoRoute
 	w.failed(h.paidBy(w.phone.Node), op.NoRoute)
 	require.Empty(t, rig.Sent[*lnwire.UpdateAddHTLC](direct.Out))
+}
+
+func TestAHubAtWhichEveryPathBeginsIsNoTrampoline(t *testing.T) {
+	t.Parallel()
+	w := newNetwork(t, setup{})
+	h := w.hiddenInvoice(small)
+	h.addPath(0, true, 0) // The hub refuses to forward for so little.
+	h.paidBy(w.phone.Node)
+	w.Advance(time.Second)
+	w.failed(h.at(w.phone.Node), op.Unavailable)
+	require.Len(t, rig.Sent[*lnwire.UpdateAddHTLC](w.phone.Out), 1)
+}
+
+func TestATrampolinesFirstHTLCAllowsForThePathsDelta(t *testing.T) {
+	t.Parallel()
+	for _, delta := range []uint16{434, 1300} {
+		w := newNetwork(t, setup{})
+		h := w.hiddenInvoice(small)
+		h.addPath(0, false, 0).Policy.ExpiryDelta = delta
+		w.succeeded(h.paidBy(w.phone.Node), price.Fee(small))
+		require.Len(t, rig.Sent[*lnwire.UpdateAddHTLC](w.phone.Out), 1)
+	}
 }

@@ -81,9 +81,10 @@ type Ending struct {
 // Config is the same for all of a node's shards, but for Slots.
 type Config struct {
 	Self ln.NodeID
-	// Key opens our own hop of a blinded path.
-	Key   curve.Scalar
-	Slots *slot.Directory
+	// Key opens our own hop of a blinded path, on a node that Forwards.
+	Key      curve.Scalar
+	Forwards bool
+	Slots    *slot.Directory
 	// Routes is nil on a node that has no graph. Its paths begin at the RoutingPeers.
 	Routes       route.Finder
 	RoutingPeers []ln.NodeID

@@ -13,7 +13,7 @@ func (snd *Sender) blindedOrder(pay *op.Pay, age time.Duration) (*payer.Order, *
 	height := snd.shard.Height()
 	order := &payer.Order{To: recipient(pay, height), FeeLimit: feeLimit(pay), MaxExpiry: uint32(height) + switchkit.MaxExpiry, Age: age}
 	// A path's delta has the payee's own in it, and its hops refuse an expiry much beyond their sum.
-	order.To.FinalDelta, order.To.Expiry = 0, uint32(height)+ExpirySlack
+	order.To.FinalDelta, order.To.Expiry = 0, uint32(height)+blindedSlack(pay, snd.env.Now())
 	var outlets []op.Outlet
 	if !snd.shard.Hub || len(pay.Outlets) > 0 {
 		outlets = snd.outlets(pay)
@@ -26,3 +26,13 @@ func (snd *Sender) blindedOrder(pay *op.Pay, age time.Duration) (*payer.Order, *
 	}
 	return order, nil
 }
+
+// blindedSlack is ExpirySlack, but no more blocks than the invoice has time left for. A payee lets its paths last little longer than that.
+func blindedSlack(pay *op.Pay, now time.Time) uint32 {
+	if pay.PathsEnd == 0 {
+		return ExpirySlack
+	}
+	return uint32(min(max(0, time.Unix(pay.PathsEnd, 0).Sub(now)/blockInterval), ExpirySlack))
+}
+
+const blockInterval = 10 * time.Minute
