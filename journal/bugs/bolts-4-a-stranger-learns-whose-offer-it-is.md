@@ -1,9 +1,13 @@
-# bolts-4: a stranger learns whose offer it is
+# bolts-4: a stranger learned whose offer it was
 
-**Open, and no fix has been tried.** It is of rank 2. Found in 0.6.0 by the model that tested offers and addresses, on the real programs.
+Found by the model that tested offers and addresses.
 
-**How it showed.** Only the true issuer answers a request, so one message confirms a guess at its node id.
+**How it showed.** Only the true issuer answered a request whose reply path began at a guessed node id.
 
-**Cause.** `../shared/bugs-0.6/bolts/README.md` has the tester's account of it, and a lead for the fix.
+**Cause.** A wallet peeled its own hop off a path, which no other wallet would have forwarded. It also took a shortcut to a reply path that began at one of its peers. The payer did the same with the paths of an offer or an invoice.
 
-**Test.** `TestOpenBugScripts/bolts-4` plays its script, and is expected to fail.
+**Fix.** A reply always goes back through the hub that brought the request. A node that forwards nothing skips no hop of its own, for a request or a payment.
+
+**Test.** `TestAReplyPathThatGuessesTheIssuerGetsNoAnswer` and `TestAWalletDoesNotShowThatAPathHasGuessedItsID`.
+
+**Cost.** A wallet cannot pay a path that begins at itself. Nobody else could pay it either.

@@ -1,9 +1,13 @@
-# bolts-8: a stranger makes a phone upload a gigabyte an hour
+# bolts-8: a stranger made a phone upload a gigabyte an hour
 
-**Open, and no fix has been tried.** It is of rank 2. Found in 0.6.0 by the model that tested offers and addresses, on the real programs.
+Found by the model that tested offers and addresses.
 
-**How it showed.** Each invoice repeats the request's long note, and so needs the largest onion.
+**How it showed.** Each invoice repeated the request's long note, and so needed the largest onion.
 
-**Cause.** `../shared/bugs-0.6/bolts/README.md` has the tester's account of it, and a lead for the fix.
+**Cause.** Nothing bounded what a wallet sent.
 
-**Test.** `TestOpenBugScripts/bolts-8` plays its script, and is expected to fail.
+**Fix.** Every message is charged to the link that bears it, at the rate that the peer reads. Large invoices get only what small ones leave. [Sharing the rates of onion messages](../sharing-onion-messages.md) has the options.
+
+**Test.** `TestAWalletSendsNoMoreInvoicesThanItsHubReadsAndTheSmallOnesFirst`.
+
+**Cost.** During such a flood an honest invoice that needs the large onion is mostly dropped, as it was at the hub before. A flood still costs a running wallet up to 14 kB a second each way.

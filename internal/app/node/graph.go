@@ -59,7 +59,7 @@ func (n *Node) withGraph(cfg shard.Config) shard.Config {
 	return cfg
 }
 
-// announcedAddrs finds a peer that has moved. The peer chooses them, so only public IP addresses count, and on regtest only loopback ones.
+// announcedAddrs finds a peer that has moved, or the next node of an onion message.
 func (n *Node) announcedAddrs(id ln.NodeID) []string {
 	if n.graph == nil {
 		return nil
@@ -68,15 +68,18 @@ func (n *Node) announcedAddrs(id ln.NodeID) []string {
 	if found.Announcement == nil {
 		return nil
 	}
+	addrs := slices.DeleteFunc(found.Announcement.Addresses.Strings(), func(addr string) bool { return !n.mayDial(addr) })
+	return addrs[:min(len(addrs), MaxAddrs)]
+}
+
+// mayDial is for an address that a stranger has chosen. Only public IP addresses count, and on regtest only loopback ones.
+func (n *Node) mayDial(addr string) bool {
 	allowed := socket.IsPublic
 	if n.cfg.Params.Net == chaincfg.RegressionNetParams.Net {
 		allowed = netip.Addr.IsLoopback
 	}
-	addrs := slices.DeleteFunc(found.Announcement.Addresses.Strings(), func(addr string) bool {
-		to, err := netip.ParseAddrPort(addr)
-		return err != nil || !allowed(to.Addr())
-	})
-	return addrs[:min(len(addrs), MaxAddrs)]
+	to, err := netip.ParseAddrPort(addr)
+	return err == nil && allowed(to.Addr())
 }
 
 // Graph returns this machine's copy of the public graph.

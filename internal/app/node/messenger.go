@@ -2,7 +2,9 @@ package node
 
 import (
 	"context"
+	"time"
 
+	"harborlane.example/spliced/internal/base/format"
 	"harborlane.example/spliced/internal/base/ln"
 	"harborlane.example/spliced/internal/bolt/lnwire"
 	"harborlane.example/spliced/internal/cluster/mesh"
@@ -22,10 +24,13 @@ func (n *Node) startMessenger() {
 		cfg.Answer = n.answerOffer
 	}
 	if n.graph != nil {
-		cfg.Graph = n.graph.Router()
+		cfg.Graph, cfg.Visitor = n.graph.Router(), links{n}
 	}
 	if n.clustered {
-		cfg.Cluster = &messenger.Cluster{Self: n.cfg.Host.Self(), MachineOf: door{n}.leaderOf, Side: n.cfg.Host.Side(mesh.OnionMessages)}
+		cfg.Cluster = &messenger.Cluster{
+			Self: n.cfg.Host.Self(), MachineOf: door{n}.leaderOf, Side: n.cfg.Host.Side(mesh.OnionMessages),
+			NamesSenders: func() bool { return format.Has(format.MessageSenders) },
+		}
 	}
 	n.messenger = messenger.Start(cfg)
 	n.issuers = n.messenger
@@ -39,6 +44,11 @@ func (l links) SendOnionMessage(to ln.NodeID, m lnwire.Message) bool {
 }
 func (l links) InitOf(id ln.NodeID) *lnwire.Init { return l.peers.InitOf(id) }
 func (l links) Hubs() []ln.NodeID                { return l.peers.Hubs() }
+func (l links) CanVisit(id ln.NodeID) bool       { return len(l.announcedAddrs(id)) > 0 }
+
+func (l links) Visit(ctx context.Context, to ln.NodeID, lasts time.Duration) error {
+	return l.peers.Visit(ctx, to, l.announcedAddrs(to), l.mayDial, lasts)
+}
 
 func (n *Node) peerOfAlias(ctx context.Context, alias ln.ShortID) (ln.NodeID, bool) {
 	if !alias.IsAlias() {

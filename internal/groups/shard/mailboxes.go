@@ -38,27 +38,7 @@ func (a addressees) Reach(id ln.NodeID) (conn any, absent bool) {
 
 // Send implements mailbox.Peers.
 func (a addressees) Send(id ln.NodeID, m lnwire.Message) {
-	if onion, ok := m.(*lnwire.OnionMessage); ok && !a.peers[id].admitsOnion(onion, a.shared.Now) {
-		return
-	}
 	conn := a.Conn(id)
 	conn.Out = append(conn.Out, m)
 	a.Flush(id)
-}
-
-// A wallet reads ten onion messages of the usual size a second, after a burst of a hundred, and drops the rest.
-const (
-	onionByteTime = time.Second / (10 * lnwire.OnionSize)
-	onionBurst    = 10 * time.Second
-)
-
-// admitsOnion keeps strangers who know a wallet's offer from filling its link, and holding up its payments.
-func (r *remote) admitsOnion(m *lnwire.OnionMessage, now time.Time) bool {
-	owed := min(max(0, r.onionsPaidUntil.Sub(now)), onionBurst) + time.Duration(max(len(m.Packet), lnwire.OnionSize))*onionByteTime
-	if owed > onionBurst {
-		r.onionsPaidUntil = now.Add(min(r.onionsPaidUntil.Sub(now), onionBurst)) // The clock may have been set back.
-		return false
-	}
-	r.onionsPaidUntil = now.Add(owed)
-	return true
 }

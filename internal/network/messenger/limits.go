@@ -7,6 +7,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"harborlane.example/spliced/internal/base/ln"
 	"harborlane.example/spliced/internal/bolt/lnwire"
 	"harborlane.example/spliced/internal/bolt/onion"
 	"harborlane.example/spliced/internal/network/peer"
@@ -16,7 +17,7 @@ import (
 // Rates are in units a second. A message of the usual size is one unit, and a large one as many as it is long.
 const (
 	unitBytes = onion.PaymentSize + 64
-	// routeCost is what a question about routes counts for, since it takes a search of the graph.
+	// routeCost is what a question about routes counts for in its class, since it takes a search of the graph.
 	routeCost = 10
 	// linkBurst lets a quiet peer send a few large messages at once.
 	linkBurst = 100
@@ -29,14 +30,14 @@ const (
 	lookupTimeout = time.Second
 )
 
-// The classes of senders.
+// The classes of senders. Machines tell each other these numbers.
 const (
 	routingPeers = iota
 	// customers have a funded channel, or are peers that we dial.
 	customers
 	strangers
-	// siblings are the node's other machines, which have limited the first senders.
-	siblings
+	// ourselves are this node and its other machines, which have limited the first senders.
+	ourselves
 	classCount
 )
 
@@ -57,36 +58,50 @@ func newClasses() [classCount]*class {
 	limited := func(each int, all rate.Limit) *class {
 		return &class{linkRate: each, shared: rate.NewLimiter(all, 2*linkBurst), ready: bell.New()}
 	}
-	return [classCount]*class{routingPeers: limited(200, 1000), customers: limited(10, 1000), strangers: limited(10, 200), siblings: limited(0, 0)}
+	return [classCount]*class{routingPeers: limited(200, 1000), customers: limited(10, 1000), strangers: limited(10, 200), ourselves: limited(0, 0)}
 }
 
-func (m *Messenger) classOf(from *peer.MessageSender) *class {
+func (m *Messenger) isRoutingPeer(id ln.NodeID) bool { return slices.Contains(m.cfg.RoutingPeers, id) }
+
+func (m *Messenger) senderOf(from *peer.MessageSender) sender {
 	switch {
-	case slices.Contains(m.cfg.RoutingPeers, from.Peer):
-		return m.classes[routingPeers]
+	case m.isRoutingPeer(from.Peer):
+		return sender{from.Peer, routingPeers}
 	case from.Vouched:
-		return m.classes[customers]
+		return sender{from.Peer, customers}
 	}
-	return m.classes[strangers]
+	return sender{from.Peer, strangers}
 }
+
+func unitsOf(bytes int) int { return (bytes + unitBytes - 1) / unitBytes }
 
 func costOf(data []byte) int {
-	units := (len(data) + unitBytes - 1) / unitBytes
 	if t, _ := lnwire.TypeOf(data); t == lnwire.TypeAskMessageRoutes {
-		return max(units, routeCost)
+		return max(unitsOf(len(data)), routeCost)
 	}
-	return units
+	return unitsOf(len(data))
+}
+
+// account is what one link has sent. Questions about routes and their answers have a rate of their own, so that a wallet
+// can ask the way for each request that it is sent.
+type account struct {
+	messagesPaidUntil, routesPaidUntil time.Time
+	usage                              usage
 }
 
 // admit charges the link first, so that one sender can take no more of the shared rate than its own.
-func (c *class) admit(from *peer.MessageSender, cost int, now time.Time) (withinRate, admitted bool) {
+func (c *class) admit(from *account, data []byte, now time.Time) (withinRate, admitted bool) {
+	paidUntil := &from.routesPaidUntil
+	if t, _ := lnwire.TypeOf(data); t != lnwire.TypeAskMessageRoutes && t != lnwire.TypeMessageRoutes {
+		paidUntil = &from.messagesPaidUntil
+	}
 	unit := time.Second / time.Duration(c.linkRate)
-	owed := max(from.PaidUntil.Sub(now), 0) + time.Duration(cost)*unit
+	owed := max(paidUntil.Sub(now), 0) + time.Duration(unitsOf(len(data)))*unit
 	if owed > linkBurst*unit {
 		return false, false
 	}
-	from.PaidUntil = now.Add(owed)
-	return true, c.shared.AllowN(now, cost)
+	*paidUntil = now.Add(owed)
+	return true, from.usage.draw(c.shared, costOf(data), false, now)
 }
 
 func (c *class) push(in inbound) bool {

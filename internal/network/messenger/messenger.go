@@ -1,14 +1,15 @@
 // Package messenger forwards BOLT 4's onion messages, and makes requests by them.
 //
 // A message enters no log and no shard. It is taken off its link, charged to its sender (limits.go), and peeled in a batch
-// on the Messenger's one goroutine. It then goes to the machine that has the next peer's link (siblings.go). Whatever cannot
-// go on at once is dropped, as the protocol expects, and a request tries again by another route (request.go).
+// on the Messenger's one goroutine. It then goes to the machine that has the next peer's link (siblings.go), and is charged
+// to that link (send.go). Whatever cannot go on is dropped, as the protocol expects, and a request tries again by another route (request.go).
 package messenger
 
 import (
 	"bytes"
 	"cmp"
 	"context"
+	"errors"
 	"log/slog"
 	"runtime/debug"
 	"slices"
@@ -35,6 +36,8 @@ type Config struct {
 	Links        Links
 	// Graph is nil on a node that has none.
 	Graph Graph
+	// Visitor, if set, dials the next node of a message if that has no link.
+	Visitor Visitor
 	// PeerOf asks a shard for the other end of one of our channels.
 	PeerOf func(ctx context.Context, alias ln.ShortID) (_ ln.NodeID, known bool)
 	// Post, if set, has a shard keep a message for a wallet that has that standing order, and wake it.
@@ -48,6 +51,9 @@ type Config struct {
 	// Panicked, if set, is told of each panic over a message, which then costs only that message.
 	Panicked func()
 	Log      *slog.Logger
+
+	// batch replaces maxBatch. A test on the virtual clock must peel one message at a time.
+	batch int
 }
 
 // Links is this machine's connections. A *peer.Manager implements it.
@@ -58,6 +64,14 @@ type Links interface {
 	InitOf(ln.NodeID) *lnwire.Init
 	// Hubs lists the linked peers that are hubs.
 	Hubs() []ln.NodeID
+}
+
+// Visitor dials nodes at the addresses that they have announced.
+type Visitor interface {
+	// CanVisit reports whether a node has announced one that may be dialled.
+	CanVisit(ln.NodeID) bool
+	// Visit returns once there is a link, which lasts for so long.
+	Visit(ctx context.Context, to ln.NodeID, lasts time.Duration) error
 }
 
 // Graph is the public network. A *graph.Router implements it.
@@ -79,10 +93,11 @@ type Messenger struct {
 	cfg     Config
 	self    ln.NodeID
 	classes [classCount]*class
+	outlets *outlets
 	// lookups has the messages that name their next peer by a private channel.
-	lookups chan *onion.PeeledMessage
-	// waiting has those for Post and Answer.
-	waiting chan *onion.PeeledMessage
+	lookups chan lookup
+	// waiting has the calls of Post and Answer.
+	waiting chan func()
 	// serving starts their servers, which most nodes never need.
 	serving sync.Once
 
@@ -95,24 +110,26 @@ type Messenger struct {
 	mu       sync.Mutex
 	outboxes map[int]chan []byte
 	replies  map[nonce]*attempt
-	asked    map[question]chan [][]ln.NodeID
-	kept     map[ln.Waypoint]keptRoutes
+	// asked has the questions that wait for an answer, and kept the latest of each kind.
+	asked  map[uint64]*question
+	kept   map[subject]*question
+	visits map[ln.NodeID][]parcel
 }
 
-// inbound is a message as it came. from is our own id for one that another machine has passed on.
+// inbound is a message as it came. It is from us if another machine has passed it on.
 type inbound struct {
-	from ln.NodeID
+	from sender
 	data []byte
 }
 
 // Start begins to take messages.
 func Start(cfg Config) *Messenger {
-	cfg.RetryAfter = cmp.Or(cfg.RetryAfter, 10*time.Second)
+	cfg.RetryAfter, cfg.batch = cmp.Or(cfg.RetryAfter, 10*time.Second), cmp.Or(cfg.batch, maxBatch)
 	cfg.Log = cmp.Or(cfg.Log, slog.New(slog.DiscardHandler))
 	m := &Messenger{
-		cfg: cfg, self: curve.Public(cfg.Key), classes: newClasses(), lookups: make(chan *onion.PeeledMessage, maxLookups),
-		waiting: make(chan *onion.PeeledMessage, maxWaiting), kept: map[ln.Waypoint]keptRoutes{},
-		outboxes: map[int]chan []byte{}, replies: map[nonce]*attempt{}, asked: map[question]chan [][]ln.NodeID{},
+		cfg: cfg, self: curve.Public(cfg.Key), classes: newClasses(), outlets: newOutlets(), lookups: make(chan lookup, maxLookups),
+		waiting: make(chan func(), maxWaiting), outboxes: map[int]chan []byte{}, replies: map[nonce]*attempt{},
+		asked: map[uint64]*question{}, kept: map[subject]*question{}, visits: map[ln.NodeID][]parcel{},
 	}
 	m.ctx, m.stop = context.WithCancel(context.Background())
 	m.running.Go(m.run)
@@ -127,10 +144,19 @@ func Start(cfg Config) *Messenger {
 
 // Close drops the messages that wait.
 func (m *Messenger) Close() {
-	m.mu.Lock() // No outbox starts a goroutine after this.
+	m.mu.Lock() // No goroutine starts after this.
 	m.stop()
 	m.mu.Unlock()
 	m.running.Wait()
+}
+
+// spawn does nothing after Close.
+func (m *Messenger) spawn(run func()) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if m.ctx.Err() == nil {
+		m.running.Go(run)
+	}
 }
 
 // Counts returns the totals since Start.
@@ -140,13 +166,17 @@ func (m *Messenger) Counts() Counts {
 
 // Take implements peer.Messenger.
 func (m *Messenger) Take(from *peer.MessageSender, data []byte) (withinRate bool) {
-	c := m.classOf(from)
-	withinRate, admitted := c.admit(from, costOf(data), time.Now())
-	if !admitted || !c.push(inbound{from.Peer, bytes.Clone(data)}) {
+	if from.Account == nil {
+		from.Account = new(account)
+	}
+	in := m.senderOf(from)
+	c := m.classes[in.class]
+	withinRate, admitted := c.admit(from.Account.(*account), data, time.Now())
+	if !admitted || !c.push(inbound{in, bytes.Clone(data)}) {
 		m.limited.Add(1)
 	}
 	// A routing peer passes on anybody's flood, which must not hold up its payments.
-	return withinRate || c == m.classes[routingPeers]
+	return withinRate || in.class == routingPeers
 }
 
 func (m *Messenger) run() {
@@ -160,7 +190,7 @@ func (m *Messenger) run() {
 // nextBatch takes from the classes' queues at random, so that none can shut out another. It returns nothing after Close.
 func (m *Messenger) nextBatch(batch []inbound) []inbound {
 	c := &m.classes
-	for len(batch) == 0 || len(batch) < maxBatch && slices.ContainsFunc(c[:], func(c *class) bool { return len(c.ready) > 0 }) {
+	for len(batch) == 0 || len(batch) < m.cfg.batch && slices.ContainsFunc(c[:], func(c *class) bool { return len(c.ready) > 0 }) {
 		select {
 		case <-c[routingPeers].ready:
 			batch = append(batch, c[routingPeers].take())
@@ -168,8 +198,8 @@ func (m *Messenger) nextBatch(batch []inbound) []inbound {
 			batch = append(batch, c[customers].take())
 		case <-c[strangers].ready:
 			batch = append(batch, c[strangers].take())
-		case <-c[siblings].ready:
-			batch = append(batch, c[siblings].take())
+		case <-c[ourselves].ready:
+			batch = append(batch, c[ourselves].take())
 		case <-m.ctx.Done():
 			return nil
 		}
@@ -178,16 +208,16 @@ func (m *Messenger) nextBatch(batch []inbound) []inbound {
 }
 
 func (m *Messenger) handle(b *curve.Batch, in inbound) {
-	defer m.containPanic(in.from)
+	defer m.containPanic(in.from.peer)
 	switch decoded, _ := lnwire.Decode(in.data); message := decoded.(type) {
 	case *lnwire.OnionMessage:
-		m.peel(b, message, in.from != m.self)
+		m.peel(b, message, in.from)
 	case *lnwire.AskMessageRoutes:
 		if m.cfg.Forwards {
-			m.cfg.Links.SendOnionMessage(in.from, &lnwire.MessageRoutes{ID: message.ID, Routes: m.routesTo(message.To)})
+			m.cfg.Links.SendOnionMessage(in.from.peer, &lnwire.MessageRoutes{ID: message.ID, Routes: m.routesTo(message.To)})
 		}
 	case *lnwire.MessageRoutes:
-		m.takeRoutes(question{in.from, message.ID}, message.Routes)
+		m.takeRoutes(in.from.peer, message)
 	default:
 		m.invalid.Add(1)
 	}
@@ -203,51 +233,48 @@ func (m *Messenger) containPanic(from ln.NodeID) {
 	}
 }
 
-// peel is told whether the message has come straight from a peer. Any other may only end here.
-func (m *Messenger) peel(b *curve.Batch, message *lnwire.OnionMessage, fromPeer bool) {
+// peel lets a message that has not come straight from a peer only end here.
+func (m *Messenger) peel(b *curve.Batch, message *lnwire.OnionMessage, from sender) {
 	peeled, err := onion.PeelMessage(b, m.cfg.Key, message)
 	switch {
 	case err != nil:
 		m.invalid.Add(1)
 	case peeled.Next == nil:
-		m.receive(message, peeled, fromPeer)
-	case !m.cfg.Forwards || !fromPeer:
+		m.receive(message, peeled, from)
+	case !m.cfg.Forwards || from == us:
 		m.undeliverable.Add(1)
-	case m.cfg.Post != nil && forWallet(peeled.Data):
-		m.serve(peeled)
 	case peeled.Data.Next != nil:
-		m.forward(*peeled.Data.Next, peeled.Next)
+		m.forward(parcel{from, *peeled.Data.Next, m.orderIn(peeled.Data), peeled.Next})
 	default:
-		m.forwardOver(peeled)
+		m.forwardOver(lookup{parcel{from: from, message: peeled.Next}, *peeled.Data.Channel})
 	}
 }
 
-// forward drops a message for a peer that is not connected.
-func (m *Messenger) forward(to ln.NodeID, message *lnwire.OnionMessage) {
-	if to != m.self && m.send(to, message) {
+func (m *Messenger) forward(p parcel) {
+	err := m.send(p)
+	if m.countLoss(err); err == nil {
 		m.forwarded.Add(1)
-	} else {
+	}
+}
+
+func (m *Messenger) countLoss(err error) {
+	if errors.Is(err, ErrCrowded) {
+		m.limited.Add(1)
+	} else if err != nil {
 		m.undeliverable.Add(1)
 	}
 }
 
-// send reports false if the message has certainly gone nowhere.
-func (m *Messenger) send(to ln.NodeID, message *lnwire.OnionMessage) bool {
-	if m.cfg.Links.SendOnionMessage(to, message) {
-		return true
-	}
-	if m.cfg.Cluster == nil {
-		return false
-	}
-	machine, known := m.cfg.Cluster.MachineOf(to)
-	return known && m.sendToMachine(machine, to, message)
+// lookup is a message whose next peer is named by a channel. Only a shard knows the peer of a private one.
+type lookup struct {
+	parcel
+	channel ln.ShortID
 }
 
-// forwardOver takes a message whose next peer is named by a channel. Only a shard knows the peer of a private one.
-func (m *Messenger) forwardOver(peeled *onion.PeeledMessage) {
-	if to := m.publicPeer(*peeled.Data.Channel); to != (ln.NodeID{}) {
-		m.forward(to, peeled.Next)
-	} else if !offer(m.lookups, peeled) {
+func (m *Messenger) forwardOver(l lookup) {
+	if l.to = m.publicPeer(l.channel); l.to != (ln.NodeID{}) {
+		m.forward(l.parcel)
+	} else if !offer(m.lookups, l) {
 		m.limited.Add(1)
 	}
 }
@@ -266,10 +293,11 @@ func (m *Messenger) publicPeer(channel ln.ShortID) ln.NodeID {
 func (m *Messenger) lookUpAliases() {
 	for {
 		select {
-		case peeled := <-m.lookups:
+		case l := <-m.lookups:
 			ctx, cancel := context.WithTimeout(m.ctx, lookupTimeout)
-			if to, known := m.cfg.PeerOf(ctx, *peeled.Data.Channel); known {
-				m.forward(to, peeled.Next)
+			if to, known := m.cfg.PeerOf(ctx, l.channel); known {
+				l.to = to
+				m.forward(l.parcel)
 			} else {
 				m.undeliverable.Add(1)
 			}

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/time/rate"
 
 	"harborlane.example/spliced/internal/base/ln"
 	"harborlane.example/spliced/internal/bolt/lnwire"
@@ -168,7 +169,7 @@ func TestARequestAndItsReplyCrossAClusterAndTheNetwork(t *testing.T) {
 		machines[i].start(t, Config{
 			Forwards: true, Graph: newGraph(machines[i].id, []*end{near, far, shop}),
 			PeerOf: func(_ context.Context, id ln.ShortID) (ln.NodeID, bool) { return customer.id, id == alias },
-			Cluster: &Cluster{Self: i, Side: pipes{i, serve}, MachineOf: func(id ln.NodeID) (int, bool) {
+			Cluster: &Cluster{Self: i, Side: pipes{i, serve}, NamesSenders: func() bool { return i == 0 }, MachineOf: func(id ln.NodeID) (int, bool) {
 				return map[ln.NodeID]int{near.id: 1, customer.id: 1}[id], true
 			}},
 		})
@@ -224,7 +225,7 @@ func TestAPhoneForwardsNothingAndKnowsAnOldHub(t *testing.T) {
 	join(phone, shop)
 	message, err := onion.BuildMessage(curve.NewBatch(), curve.Scalar{9}, new(pathThrough(t, phone, shop)), onion.Content{})
 	require.NoError(t, err)
-	phone.peel(curve.NewBatch(), message, true)
+	phone.peel(curve.NewBatch(), message, sender{peer: shop.id})
 	require.Equal(t, Counts{Undeliverable: 1}, phone.Counts())
 }
 
@@ -237,10 +238,11 @@ func TestEachSenderAndEachClassIsHeldToItsRate(t *testing.T) {
 		"a thousand strangers":    {strangers, 1000, 1, 200*seconds + 2*linkBurst},
 		"a thousand customers":    {customers, 1000, 1, 1000*seconds + 2*linkBurst},
 	} {
-		class, senders, admitted := newClasses()[c.class], make([]peer.MessageSender, c.senders), 0
+		class, senders, admitted := newClasses()[c.class], make([]account, c.senders), 0
+		data := make([]byte, c.cost*unitBytes)
 		const each = 100_000
 		for i := range seconds * each {
-			if _, ok := class.admit(&senders[i%len(senders)], c.cost, time.Unix(1e9, 0).Add(time.Duration(i)*time.Second/each)); ok {
+			if _, ok := class.admit(&senders[i%len(senders)], data, time.Unix(1e9, 0).Add(time.Duration(i)*time.Second/each)); ok {
 				admitted++
 			}
 		}
@@ -266,12 +268,14 @@ func BenchmarkForward(b *testing.B) {
 	hub, next := newEnd(1), newEnd(2)
 	next.take = func(ln.NodeID, []byte) {}
 	join(hub, next)
-	m, batch := &Messenger{cfg: Config{Key: hub.key, Forwards: true, Links: hub}, self: hub.id}, curve.NewBatch()
+	m, batch := Start(Config{Key: hub.key, Forwards: true, Links: hub}), curve.NewBatch()
+	defer m.Close()
+	m.outlets.buckets[next.id], m.outlets.sweptAt = rate.NewLimiter(1e9, outletBurst), time.Now().Add(time.Hour)
 	path, err := onion.MessagePath(batch, curve.Scalar{3}, []ln.NodeID{hub.id, next.id}, &onion.HopData{})
 	require.NoError(b, err)
 	message, err := onion.BuildMessage(batch, curve.Scalar{4}, &path, onion.Content{})
 	require.NoError(b, err)
-	in := inbound{next.id, lnwire.Encode(nil, message)}
+	in := inbound{sender{peer: next.id}, lnwire.Encode(nil, message)}
 	for name, size := range map[string]int{"alone": 1, "in a batch": maxBatch} {
 		b.Run(name, func(b *testing.B) {
 			for i := 0; i < b.N; i += size {

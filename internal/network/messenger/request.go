@@ -1,6 +1,7 @@
 package messenger
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"encoding/binary"
@@ -24,6 +25,8 @@ const (
 var (
 	ErrNoReply = errors.New("no answer has come")
 	ErrNoRoute = errors.New("no connected peer leads there")
+	// ErrCrowded is for a message that its first link has had no room for.
+	ErrCrowded = errors.New("too many onion messages are going that way")
 	// ErrOwnPath is for a recipient that is this node, or for a path that begins here and cannot be followed.
 	ErrOwnPath = errors.New("the path leads to this node")
 )
@@ -54,27 +57,29 @@ func PathTo(id ln.NodeID) (ln.BlindedPath, error) {
 // Request sends content along one of a recipient's paths, of which there must be some, and returns the first reply. It tries
 // other paths and routes while none comes, and a late reply to an earlier try still counts.
 func (m *Messenger) Request(ctx context.Context, paths []ln.BlindedPath, content onion.Content) (*Reply, error) {
-	replies, failure := make(chan Reply, 1), ErrNoRoute
+	replies, failure, taken := make(chan Reply, 1), ErrNoRoute, make([]trail, len(paths))
 	for try := range tries {
 		window, cancel := context.WithTimeout(ctx, m.cfg.RetryAfter)
 		defer cancel()
 		var secret nonce
 		rand.Read(secret[:])
-		path := paths[try%len(paths)]
-		defer await(m, m.replies, secret, &attempt{path.Hops[len(path.Hops)-1].Node, replies})()
+		path, trail := paths[try%len(paths)], &taken[try%len(paths)]
+		defer m.await(secret, &attempt{path.Hops[len(path.Hops)-1].Node, replies})()
 
-		err := m.try(window, path, try, try/len(paths), &secret, content)
-		for errors.Is(err, ErrNoRoute) && len(replies) == 0 && sleep(window, m.cfg.RetryAfter/looksPerTry) {
-			err = m.try(window, path, try, try/len(paths), &secret, content)
+		err := m.try(window, path, try, trail, &secret, content)
+		for mayPass(err) && len(replies) == 0 && sleep(window, m.cfg.RetryAfter/looksPerTry) {
+			err = m.try(window, path, try, trail, &secret, content)
 		}
 		switch {
 		case err == nil:
 			failure = ErrNoReply
-		case !errors.Is(err, ErrNoRoute) && len(paths) == 1:
+		case !mayPass(err) && len(paths) == 1:
 			return nil, err
-		case !errors.Is(err, ErrNoRoute) && errors.Is(failure, ErrNoRoute):
+		case !mayPass(err) && mayPass(failure):
 			failure = err
 			continue
+		case errors.Is(failure, ErrNoRoute):
+			failure = err
 		}
 		select {
 		case reply := <-replies:
@@ -93,42 +98,75 @@ func (m *Messenger) Request(ctx context.Context, paths []ln.BlindedPath, content
 	}
 }
 
-// try takes the route with a given rank, or else the next that a link takes. With no secret, the message has no reply path.
-func (m *Messenger) try(ctx context.Context, path ln.BlindedPath, try, rank int, secret *nonce, content onion.Content) error {
-	b, find := curve.NewBatch(), m.findRoutes
-	if secret == nil {
-		find = m.routesForReply
+func mayPass(err error) bool { return errors.Is(err, ErrNoRoute) || errors.Is(err, ErrCrowded) }
+
+// await has a reply with a secret go to an attempt, until forget is called.
+func (m *Messenger) await(secret nonce, a *attempt) (forget func()) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.replies[secret] = a
+	return func() {
+		m.mu.Lock()
+		defer m.mu.Unlock()
+		delete(m.replies, secret)
 	}
-	routes, err := find(ctx, path.Introduction, try)
+}
+
+// trail is the routes that a request has taken to one path, oldest first.
+type trail [][]ln.NodeID
+
+// lastTaken is -1 for a route that has not been.
+func (t trail) lastTaken(route []ln.NodeID) int {
+	for i, taken := range slices.Backward(t) {
+		if slices.Equal(taken, route) {
+			return i
+		}
+	}
+	return -1
+}
+
+// try takes the first route that a link takes, but those that have been taken come last.
+func (m *Messenger) try(ctx context.Context, path ln.BlindedPath, try int, taken *trail, secret *nonce, content onion.Content) error {
+	b, order := curve.NewBatch(), ln.ShortID(0)
+	routes, err := [][]ln.NodeID{nil}, error(nil)
+	if path.Introduction.Node != m.self {
+		routes, err = m.findRoutes(ctx, path.Introduction, try)
+	}
 	if len(routes) == 1 && len(routes[0]) == 0 {
 		var own *onion.HopData
-		if path, own, err = m.skipOwnHop(ctx, b, path); err == nil {
-			if m.cfg.Post != nil && forWallet(own) {
-				return m.postOwn(b, path, own, secret, content)
-			}
-			routes, err = find(ctx, path.Introduction, try)
+		if path, own, err = m.skipOwnHop(ctx, b, path); err != nil {
+			return err
+		}
+		if order = m.orderIn(own); order != 0 {
+			routes = [][]ln.NodeID{{*own.Next}}
+		} else {
+			routes, err = m.findRoutes(ctx, path.Introduction, try)
 		}
 	}
 	if err != nil {
 		return err
 	}
-	for i := range routes {
-		route := routes[(rank+i)%len(routes)]
+	slices.SortStableFunc(routes, func(a, b []ln.NodeID) int { return cmp.Compare(taken.lastTaken(a), taken.lastTaken(b)) })
+	for _, route := range routes {
 		message, err := m.wrap(b, route, path, secret, content)
-		if err != nil {
-			return err
+		if err == nil {
+			err = m.send(parcel{us, route[0], order, message})
 		}
-		if m.send(route[0], message) {
-			return nil
+		if err == nil {
+			*taken = append(*taken, route)
+		}
+		if !errors.Is(err, ErrNoRoute) {
+			return err
 		}
 	}
 	return ErrNoRoute
 }
 
-// skipOwnHop has a path that begins here begin at its next node.
+// skipOwnHop has a path that begins here begin at its next node. A node that forwards nothing could be the start only of a path
+// that guesses who the payer is.
 func (m *Messenger) skipOwnHop(ctx context.Context, b *curve.Batch, path ln.BlindedPath) (_ ln.BlindedPath, own *onion.HopData, _ error) {
 	u, err := onion.Unblind(b, m.cfg.Key, path.Key)
-	if err != nil || len(path.Hops) < 2 {
+	if err != nil || len(path.Hops) < 2 || !m.cfg.Forwards {
 		return path, nil, ErrOwnPath
 	}
 	data, err := u.Open(path.Hops[0].Data)
@@ -149,16 +187,7 @@ func (m *Messenger) skipOwnHop(ctx context.Context, b *curve.Batch, path ln.Blin
 	return ln.BlindedPath{Introduction: ln.Waypoint{Node: next}, Key: u.NextKey(b, data), Hops: path.Hops[1:]}, data, nil
 }
 
-// postOwn sends a message of ours to a wallet that may be asleep.
-func (m *Messenger) postOwn(b *curve.Batch, path ln.BlindedPath, own *onion.HopData, secret *nonce, content onion.Content) error {
-	message, err := m.wrap(b, []ln.NodeID{*own.Next}, path, secret, content)
-	if err == nil {
-		m.post(&onion.PeeledMessage{Data: own, Next: message})
-	}
-	return err
-}
-
-// wrap makes the message for a route's first node.
+// wrap makes the message for a route's first node. With no secret, it has no reply path.
 func (m *Messenger) wrap(b *curve.Batch, route []ln.NodeID, path ln.BlindedPath, secret *nonce, content onion.Content) (*lnwire.OnionMessage, error) {
 	if secret != nil {
 		back, err := m.replyPath(b, route, len(path.Hops) == 1, *secret)
@@ -197,12 +226,13 @@ func (m *Messenger) machine() int {
 
 // receive takes a message that ends at this node. A reply comes to whichever machine has the peer's link, and goes on
 // unopened to the one that waits for it. Any other message but an invoice request is ignored.
-func (m *Messenger) receive(message *lnwire.OnionMessage, peeled *onion.PeeledMessage, fromPeer bool) {
+func (m *Messenger) receive(message *lnwire.OnionMessage, peeled *onion.PeeledMessage, from sender) {
+	fromPeer := from != us
 	if fromPeer {
 		m.received.Add(1)
 	}
-	if content := peeled.Content; content.Type == onion.InvoiceRequest && content.ReplyPath != nil && m.cfg.Answer != nil {
-		m.serve(peeled)
+	if content := peeled.Content; content.Type == onion.InvoiceRequest && content.ReplyPath != nil && m.cfg.Answer != nil && fromPeer {
+		m.countLoss(m.serve(func() { m.answer(from.peer, peeled) }))
 		return
 	}
 	id := peeled.Data.PathID
@@ -211,7 +241,7 @@ func (m *Messenger) receive(message *lnwire.OnionMessage, peeled *onion.PeeledMe
 	}
 	if machine := int(binary.BigEndian.Uint16(id)); machine != m.machine() {
 		if fromPeer && m.cfg.Cluster != nil {
-			m.sendToMachine(machine, m.self, message)
+			m.countLoss(m.sendToMachine(machine, parcel{from: us, to: m.self, message: message}))
 		}
 		return
 	}

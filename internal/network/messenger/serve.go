@@ -5,11 +5,13 @@ import (
 	"time"
 
 	"harborlane.example/spliced/internal/base/ln"
+	"harborlane.example/spliced/internal/bolt/lnwire"
 	"harborlane.example/spliced/internal/bolt/onion"
+	"harborlane.example/spliced/internal/crypto/curve"
 )
 
 // This file has the messages that must wait for a shard: at a hub those for a wallet that may be asleep, and at
-// the wallet the invoice requests for its offers.
+// the wallet the invoice requests for its offers. A server never waits for a peer.
 
 const (
 	// servers take those from a queue of maxWaiting.
@@ -17,91 +19,82 @@ const (
 	maxWaiting = 128
 	// serveTimeout is as long as any payer waits.
 	serveTimeout = time.Minute
-	// The routes of so many replies are kept, for so long.
-	maxKeptRoutes = 64
-	routesKeptFor = time.Minute
 )
 
-// serve drops a message if too many wait.
-func (m *Messenger) serve(peeled *onion.PeeledMessage) {
+// serve drops a job if too many wait.
+func (m *Messenger) serve(job func()) error {
 	m.serving.Do(func() {
 		for range servers {
-			m.running.Go(m.runServer)
+			m.spawn(m.runServer)
 		}
 	})
-	if !offer(m.waiting, peeled) {
-		m.limited.Add(1)
+	if !offer(m.waiting, job) {
+		return ErrCrowded
 	}
+	return nil
 }
 
 func (m *Messenger) runServer() {
 	for {
 		select {
-		case peeled := <-m.waiting:
-			if peeled.Next != nil {
-				m.post(peeled)
-			} else {
-				m.answer(peeled)
-			}
+		case job := <-m.waiting:
+			job()
 		case <-m.ctx.Done():
 			return
 		}
 	}
 }
 
-// forWallet reports whether a layer names both the next node and its standing order, as the paths of its offers do.
-func forWallet(data *onion.HopData) bool {
-	return data.Next != nil && data.Channel != nil && data.Channel.IsOrder()
+// orderIn returns the standing order that a layer names beside the next node, as the paths of a wallet's offers do, or zero.
+func (m *Messenger) orderIn(data *onion.HopData) ln.ShortID {
+	if m.cfg.Post == nil || data.Next == nil || data.Channel == nil || !data.Channel.IsOrder() {
+		return 0
+	}
+	return *data.Channel
 }
 
-// post goes by the shard even if the wallet has a link, since that of a suspended app looks like any other.
-func (m *Messenger) post(peeled *onion.PeeledMessage) {
+// post goes by the shard even if the wallet has a link, since that of a suspended app looks like any other. It uses the link
+// if the shard refuses, since a wallet that has just been restored may not have asked for wakes yet.
+func (m *Messenger) post(p parcel) {
 	ctx, cancel := context.WithTimeout(m.ctx, lookupTimeout)
 	defer cancel()
-	if m.cfg.Post(ctx, *peeled.Data.Next, *peeled.Data.Channel, peeled.Next) {
-		m.forwarded.Add(1)
-	} else { // A wallet that has just been restored may not have asked for wakes yet.
-		m.forward(*peeled.Data.Next, peeled.Next)
+	if !m.cfg.Post(ctx, p.to, p.order, p.message) {
+		p.order = 0
+		m.countLoss(m.send(p))
 	}
 }
 
-func (m *Messenger) answer(request *onion.PeeledMessage) {
-	defer m.containPanic(m.self)
+// answer takes a request that a hub has brought.
+func (m *Messenger) answer(hub ln.NodeID, request *onion.PeeledMessage) {
+	defer m.containPanic(hub)
 	ctx, cancel := context.WithTimeout(m.ctx, serveTimeout)
 	defer cancel()
-	content, answered := m.cfg.Answer(ctx, request.Content.Body, request.Data.PathID)
-	if !answered {
-		return
+	if content, answered := m.cfg.Answer(ctx, request.Content.Body, request.Data.PathID); answered {
+		// The rate at which requests are read bounds the replies that wait for a route.
+		m.spawn(func() {
+			defer m.containPanic(hub)
+			m.countLoss(m.reply(hub, *request.Content.ReplyPath, content))
+		})
 	}
-	ctx, cancel = context.WithTimeout(ctx, m.cfg.RetryAfter)
+}
+
+// reply goes back through the hub, even if its path begins here or at another peer. To take a shortcut would tell the
+// payer that it has guessed whose offer it is.
+func (m *Messenger) reply(hub ln.NodeID, path ln.BlindedPath, content onion.Content) error {
+	ctx, cancel := context.WithTimeout(m.ctx, m.cfg.RetryAfter)
 	defer cancel()
-	if m.try(ctx, *request.Content.ReplyPath, 0, 0, nil, content) != nil {
-		m.undeliverable.Add(1)
+	routes := m.routesThrough(ctx, hub, path.Introduction, true)
+	if len(routes) == 0 {
+		return ErrNoRoute
 	}
-}
-
-type keptRoutes struct {
-	routes [][]ln.NodeID
-	until  time.Time
-}
-
-// routesForReply is findRoutes with a short memory. A question to the hub counts as ten messages, so to ask each time
-// would hold a wallet to one reply a second.
-func (m *Messenger) routesForReply(ctx context.Context, to ln.Waypoint, try int) ([][]ln.NodeID, error) {
-	m.mu.Lock()
-	kept := m.kept[to]
-	m.mu.Unlock()
-	if time.Now().Before(kept.until) {
-		return kept.routes, nil
+	message, err := m.wrap(curve.NewBatch(), routes[0], path, nil, content)
+	if err != nil {
+		return err
 	}
-	routes, err := m.findRoutes(ctx, to, try)
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	if len(m.kept) >= maxKeptRoutes {
-		clear(m.kept)
+	// Any payer can make its invoice a large one, and must not crowd out the others by that.
+	payers := sender{hub, customers}
+	if len(message.Packet) > lnwire.OnionSize {
+		payers.class = strangers
 	}
-	if len(routes) > 0 && len(routes[0]) > 1 { // A direct way has cost no question.
-		m.kept[to] = keptRoutes{routes, time.Now().Add(routesKeptFor)}
-	}
-	return routes, err
+	return m.send(parcel{from: payers, to: hub, message: message})
 }

@@ -18,6 +18,7 @@ const (
 	// siblingTimeout ends a connection that takes no more.
 	siblingTimeout = 5 * time.Second
 	// A frame is the id of the peer, or our own for a reply that the machine waits for, and then a message after its length.
+	// A frame with an id of zeros is the label of the next.
 	frameHeader = len(ln.NodeID{}) + 2
 )
 
@@ -26,7 +27,9 @@ type Cluster struct {
 	Self int
 	// MachineOf returns the one that leads a peer's shard, and so has any link to it.
 	MachineOf func(ln.NodeID) (machine int, known bool)
-	Side      Side
+	// NamesSenders reports whether all the machines read labels.
+	NamesSenders func() bool
+	Side         Side
 }
 
 // Side connects the machines, apart from the links that carry Raft. A mesh.Side implements it.
@@ -36,15 +39,31 @@ type Side interface {
 	Handle(serve func(net.Conn))
 }
 
-// sendToMachine reports whether the message is on its way.
-func (m *Messenger) sendToMachine(machine int, to ln.NodeID, message *lnwire.OnionMessage) bool {
+// label has the rest of a parcel.
+type label struct {
+	Sender ln.NodeID
+	Class  uint8
+	Order  ln.ShortID
+}
+
+func (m *Messenger) sendToMachine(machine int, p parcel) error {
 	outbox := m.outboxFor(machine)
 	if outbox == nil {
-		return false
+		return ErrNoRoute
 	}
-	frame := lnwire.Encode(append(to[:], 0, 0), message)
-	binary.BigEndian.PutUint16(frame[len(to):], uint16(len(frame)-frameHeader))
-	return offer(outbox, frame)
+	var frames []byte
+	if m.cfg.Cluster.NamesSenders() {
+		text, _ := binary.Append(nil, binary.BigEndian, label{p.from.peer, p.from.class, p.order}) // its size is fixed
+		frames = appendFrame(frames, ln.NodeID{}, text)
+	}
+	if !offer(outbox, appendFrame(frames, p.to, lnwire.Encode(nil, p.message))) {
+		return ErrCrowded
+	}
+	return nil
+}
+
+func appendFrame(frames []byte, to ln.NodeID, data []byte) []byte {
+	return append(binary.BigEndian.AppendUint16(append(frames, to[:]...), uint16(len(data))), data...)
 }
 
 // outboxFor returns nil for this machine, and for a number that names none.
@@ -103,7 +122,8 @@ func next(ctx context.Context, outbox <-chan []byte) (frame []byte, live bool) {
 // serveSibling passes nothing on to a third machine, so no message can go round while the machines disagree on a leader.
 func (m *Messenger) serveSibling(conn net.Conn) {
 	defer context.AfterFunc(m.ctx, func() { conn.Close() })()
-	for {
+	unlabelled := label{Class: ourselves}
+	for l := unlabelled; ; {
 		var header [frameHeader]byte
 		if _, err := io.ReadFull(conn, header[:]); err != nil {
 			return
@@ -112,10 +132,22 @@ func (m *Messenger) serveSibling(conn net.Conn) {
 		if _, err := io.ReadFull(conn, data); err != nil {
 			return
 		}
-		if to == m.self {
-			m.classes[siblings].push(inbound{m.self, data})
-		} else if message, err := lnwire.Decode(data); err != nil || !m.cfg.Links.SendOnionMessage(to, message) {
-			m.undeliverable.Add(1)
+		switch to {
+		case ln.NodeID{}:
+			if _, err := binary.Decode(data, binary.BigEndian, &l); err != nil {
+				return
+			}
+			continue
+		case m.self:
+			m.classes[ourselves].push(inbound{us, data})
+		default:
+			decoded, _ := lnwire.Decode(data)
+			message, ok := decoded.(*lnwire.OnionMessage)
+			if !ok {
+				return
+			}
+			m.countLoss(m.deliver(parcel{sender{l.Sender, l.Class}, to, l.Order, message}))
 		}
+		l = unlabelled
 	}
 }

@@ -2,7 +2,6 @@ package peer
 
 import (
 	"slices"
-	"time"
 
 	"harborlane.example/spliced/internal/base/ln"
 	"harborlane.example/spliced/internal/bolt/lnwire"
@@ -22,8 +21,8 @@ type MessageSender struct {
 	Peer ln.NodeID
 	// Vouched is as for Vouch.
 	Vouched bool
-	// PaidUntil is the Messenger's, for the link's rate.
-	PaidUntil time.Time
+	// Account is the Messenger's, for the link's rates.
+	Account any
 }
 
 func (s *session) takeOnionMessage(in *input, data []byte) {
