@@ -11,3 +11,5 @@ Found by the model that tested what other wallets have met.
 **Test.** `TestAHubDialsANodeThatNoRouteLeadsToWithinARate` and `TestAVisitFollowsOnlyAllowedAddressesAndEndsUnlessThePeerIsNoStranger`.
 
 **Cost.** A machine may have about 200 more links. A node that announces only a name or an onion address is still not reached.
+
+**The second script is amended** ([street-1.patch](../amendments/street-1.patch)). It sent its one request 0.3 s before lnd had passed the provider's announcement on to the hub, so no hub could have known the address. It now waits for that.

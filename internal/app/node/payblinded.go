@@ -5,9 +5,9 @@ import (
 	"slices"
 	"time"
 
-	"harborlane.example/spliced/internal/base/format"
 	"harborlane.example/spliced/internal/base/ln"
 	"harborlane.example/spliced/internal/contract/op"
+	"harborlane.example/spliced/internal/protocol/payments"
 )
 
 var (
@@ -16,10 +16,8 @@ var (
 
 // addPaths has a payment go to blinded paths, and lists the channels at which it may begin without a search.
 func (n *Node) addPaths(ctx context.Context, pay *op.Pay, paths []ln.PaymentPath, expires time.Time) error {
-	pay.Paths, pay.Hints = paths[:min(len(paths), ln.MaxPaymentPaths)], nil
-	if format.Has(format.PathsEnd) {
-		pay.PathsEnd = expires.Unix()
-	}
+	now, _ := n.date()
+	pay.Paths, pay.Hints = payments.FitSlack(paths[:min(len(paths), ln.MaxPaymentPaths)], expires.Sub(now)), nil
 	var starts []ln.NodeID
 	for _, p := range pay.Paths {
 		if id := p.Path.Introduction.Node; id != (ln.NodeID{}) && !slices.Contains(starts, id) {

@@ -127,8 +127,6 @@ const (
 
 // Offers and onion messages.
 const (
-	// PathsEnd is that field of op.Pay.
-	PathsEnd Feature = 10
 	// MessageSenders tells the machine that has an onion message's next link who sent it, and has it post those for a wallet.
 	MessageSenders Feature = 10
 )

@@ -27,16 +27,13 @@ func (p *Pay) Walk(w *codec.Walker) {
 	if codec.Present(w, &p.Keysend) {
 		w.Array(p.Keysend[:])
 	}
-	listed, noted, blinded, ends := len(p.Outlets) > 0, p.Note != nil, len(p.Paths) > 0, p.PathsEnd != 0
-	w.Flags(&p.ShortOnion, &p.NoFee, &p.MultiPart, &p.NeedsTrust, &listed, &p.LocalOnion, &noted, &blinded, &p.LocalRelay, &p.NoHistory, &ends)
+	listed, noted, blinded := len(p.Outlets) > 0, p.Note != nil, len(p.Paths) > 0
+	w.Flags(&p.ShortOnion, &p.NoFee, &p.MultiPart, &p.NeedsTrust, &listed, &p.LocalOnion, &noted, &blinded, &p.LocalRelay, &p.NoHistory)
 	if noted && codec.Present(w, &p.Note) {
 		p.Note.walk(w)
 	}
 	if blinded {
 		codec.List(w, &p.Paths, walkPaymentPath)
-	}
-	if ends {
-		codec.Number(w, &p.PathsEnd)
 	}
 	if listed {
 		codec.List(w, &p.Outlets, (*Outlet).walk)

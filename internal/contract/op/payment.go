@@ -37,8 +37,6 @@ type Pay struct {
 	Channel ln.ShortID
 	// Issued is the invoice's date in Unix seconds, or zero.
 	Issued int64
-	// PathsEnd is when an invoice with Paths expires, in Unix seconds, or zero.
-	PathsEnd int64
 	// NoHistory says that a caller has chosen the key and named no history, so that it may be a retry from before a restore.
 	NoHistory bool
 	// MultiPart says that the payee takes a payment in parts.

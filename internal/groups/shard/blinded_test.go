@@ -10,9 +10,11 @@ import (
 	"harborlane.example/spliced/internal/base/ln"
 	"harborlane.example/spliced/internal/bolt/lnwire"
 	"harborlane.example/spliced/internal/bolt/onion"
+	"harborlane.example/spliced/internal/contract/htlc"
 	"harborlane.example/spliced/internal/contract/op"
 	"harborlane.example/spliced/internal/crypto/curve"
 	"harborlane.example/spliced/internal/lab/rig"
+	"harborlane.example/spliced/internal/protocol/payments"
 )
 
 // blindedScene has one phone pay another along a blinded path that begins at their hub.
@@ -24,13 +26,13 @@ type blindedScene struct {
 	hop      onion.HopData
 	preimage ln.Preimage
 	pathID   []byte
-	// pathsEnd is as in op.Pay.
-	pathsEnd int64
+	// left is how long the invoice still lasts.
+	left time.Duration
 }
 
 func newBlindedScene(t *testing.T) *blindedScene {
 	w, hub, phones := rig.Star(t, 4, 2, rig.Options{})
-	s := &blindedScene{World: w, hub: hub, payer: phones[0], payee: phones[1], preimage: ln.Preimage{1}, pathID: []byte("secret")}
+	s := &blindedScene{World: w, hub: hub, payer: phones[0], payee: phones[1], preimage: ln.Preimage{1}, pathID: []byte("secret"), left: time.Hour}
 	hint := s.payee.Hint()
 	s.hop = onion.HopData{Channel: &hint.Channel, Relay: &hint.Policy}
 	s.payee.Call(&op.AddInvoice{Hash: s.preimage.Hash(), Preimage: &s.preimage, Secret: onion.PathSecret(s.pathID), Amount: some})
@@ -44,7 +46,8 @@ func (s *blindedScene) pay() {
 	require.NoError(s.T, err)
 	terms := *s.hop.Relay
 	terms.ExpiryDelta += 200
-	s.payer.Call(&op.Pay{Key: "k", Hash: s.preimage.Hash(), Amount: some, PathsEnd: s.pathsEnd, Paths: []ln.PaymentPath{{Path: path, Policy: terms, MinHTLC: 1, MaxHTLC: some}}})
+	paths := payments.FitSlack([]ln.PaymentPath{{Path: path, Policy: terms, MinHTLC: 1, MaxHTLC: some}}, s.left)
+	s.payer.Call(&op.Pay{Key: "k", Hash: s.preimage.Hash(), Amount: some, Paths: paths})
 	s.Run()
 }
 
@@ -147,7 +150,7 @@ func TestAnIntroductionNodeDelaysItsFailure(t *testing.T) {
 func TestAPayerAddsNoMoreBlocksThanABlindedInvoiceHasTimeFor(t *testing.T) {
 	for left, blocks := range map[time.Duration]uint32{time.Minute: 0, 15 * time.Minute: 1, 55 * time.Minute: 5, 24 * time.Hour: 6} {
 		s := newBlindedScene(t)
-		s.pathsEnd = s.Now().Add(left).Unix()
+		s.left = left
 		s.hop.Constraints = &onion.Constraints{MaxExpiry: uint32(s.Chain.Tip().Height) + uint32(s.hop.Relay.ExpiryDelta) + 200 + blocks}
 		s.pay()
 		s.payee.Owns(half + some)
@@ -160,7 +163,7 @@ func TestAPathThatNamesANodeMayHaveTheTermsOfAnyChannelToIt(t *testing.T) {
 		s := newBlindedScene(t)
 		ends := []*rig.End{s.payee, s.Open(s.hub, rig.Capacity, 0, s.payee.Node)[0].Far}
 		rig.Ask[op.Channel](s.hub, &op.SetPolicy{Channel: ends[dear].Far.Alias, FeePPM: new(uint32(9000))})
-		s.Advance(11 * time.Minute)
+		s.Advance(htlc.HintGrace + time.Minute)
 		s.hop.Channel, s.hop.Next = nil, &s.payee.ID
 		s.pay()
 		require.Equal(t, op.InvoicePaid, rig.Ask[op.Invoice](s.payee.Node, &op.GetInvoice{Hash: s.preimage.Hash()}).Status)
