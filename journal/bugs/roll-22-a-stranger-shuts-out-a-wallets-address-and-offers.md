@@ -8,6 +8,6 @@ Found by the model that reviewed the known issues.
 
 **Fix.** The invoice needs no row ([bolts-18](bolts-18-an-addresss-invoice-is-cancelled-after-a-minute.md)), and the rate is [shared](../sharing-onion-messages.md). **The wakes stay open:** the hub cannot tell a payer's request from a stranger's, so whoever uses up a sleeping wallet's 30 wakes keeps payers out until its app next runs.
 
-**Test.** `TestAHundredBusyCustomersLeaveRoomForAQuietOne`, and that of bolts-18.
+**Test.** `TestAHundredBusyCustomersLeaveRoomForAQuietOne`, `TestStrangersDoNotUseUpTheLookUpsOfPrivateChannels` and that of bolts-18. `TestOpenBugAStrangerUsesUpAWalletsWakes` is expected to fail.
 
 **Cost.** None.

@@ -13,6 +13,7 @@ import (
 	"harborlane.example/spliced/internal/contract/keyspace"
 	"harborlane.example/spliced/internal/contract/op"
 	"harborlane.example/spliced/internal/groups/shard/mailbox"
+	"harborlane.example/spliced/internal/lab/openbugs"
 	"harborlane.example/spliced/internal/lab/rig"
 )
 
@@ -178,4 +179,18 @@ func TestRequestsForInvoicesDoNotKeepAWalletRunning(t *testing.T) {
 			a.Advance(4 * time.Second)
 		}
 	}
+}
+
+func TestOpenBugAStrangerUsesUpAWalletsWakes(t *testing.T) {
+	a := newArrival(t, waking, rig.Options{})
+	a.setPolicy(a.phone.Node, paysTheFee)
+	a.phone.Wire.Cut()
+	for range mailbox.WakesPerHour {
+		a.request(a.phone.Node, 1000)
+		a.Advance(time.Minute)
+	}
+	before := a.requestWakes()
+	a.request(a.phone.Node, fitsOnce)
+	a.Advance(waking.HoldFor)
+	openbugs.Expect(t, "roll-22", a.requestWakes() > before, "a payer can wake a wallet, whatever strangers have asked of it")
 }

@@ -297,3 +297,51 @@ func TestAHubDialsANodeThatNoRouteLeadsToWithinARate(t *testing.T) {
 		require.LessOrEqual(t, v.dials.Load(), int32(outletBurst+visitRate*seconds))
 	})
 }
+
+func TestAReplyGoesRoundADeadNode(t *testing.T) {
+	for dead := range 2 {
+		synctest.Test(t, func(t *testing.T) {
+			hub, near, payer := newEnd(1), newEnd(2).metered(t, Config{Forwards: true}), newEnd(3)
+			middles := []*end{newEnd(4).metered(t, Config{Forwards: true}), newEnd(5).metered(t, Config{Forwards: true})}
+			hub.metered(t, Config{Forwards: true, Graph: newGraph(hub.id, []*end{near, middles[0], payer}, []*end{near, middles[1], payer})})
+			wallet := newEnd(6).metered(t, Config{Answer: func(context.Context, []byte, []byte) (onion.Content, bool) {
+				return onion.Content{Type: onion.Invoice}, true
+			}})
+			answers, m := payer.countUnits(), &market{t: t}
+			join(wallet, hub, near, middles[1-dead], payer)
+			near.SendOnionMessage(hub.id, m.message(pathThrough(t, hub, wallet), 1, payer))
+			synctest.Wait()
+			require.EqualValues(t, 1, answers.Load())
+		})
+	}
+}
+
+func TestStrangersDoNotUseUpTheLookUpsOfPrivateChannels(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const alias = 1 << 50
+		m := &market{t: t, hub: newEnd(1), payer: newEnd(2), wallet: newEcho(t, 3)}
+		var lookups atomic.Int32
+		m.door = m.hub.metered(t, Config{Forwards: true, PeerOf: func(_ context.Context, id ln.ShortID) (ln.NodeID, bool) {
+			lookups.Add(1)
+			return m.wallet.id, id == alias
+		}}, m.payer, m.wallet)
+		join(m.payer.metered(t, Config{}), m.hub, m.wallet)
+		over := func(channel ln.ShortID) ln.BlindedPath {
+			path, err := onion.Blind(curve.NewBatch(), curve.Scalar{9}, []onion.Hop{{Node: m.hub.id, Payload: (&onion.HopData{Channel: &channel}).Encode()}, {Node: m.wallet.id}})
+			require.NoError(t, err)
+			return path
+		}
+		m.offer = over(alias)
+		var strangers []*end
+		for key := range byte(15) {
+			strangers = append(strangers, m.stranger(20+key))
+		}
+		astray := m.message(over(alias+1), 0)
+		m.floodFor(3, func(int) {
+			for _, s := range strangers {
+				s.SendOnionMessage(m.hub.id, astray)
+			}
+		})
+		require.LessOrEqual(t, lookups.Load(), int32(outletBurst+3*lookupRate))
+	})
+}

@@ -26,7 +26,7 @@ const (
 
 	// A shard is asked for the peer of a private channel so many times a second, for up to maxLookups waiting messages.
 	lookupRate    = 50
-	maxLookups    = 32
+	maxLookups    = outletBurst
 	lookupTimeout = time.Second
 )
 

@@ -274,7 +274,7 @@ type lookup struct {
 func (m *Messenger) forwardOver(l lookup) {
 	if l.to = m.publicPeer(l.channel); l.to != (ln.NodeID{}) {
 		m.forward(l.parcel)
-	} else if !offer(m.lookups, l) {
+	} else if !m.outlets.admit(l.from, lookupOutlet, lookupRate, 1, time.Now()) || !offer(m.lookups, l) {
 		m.limited.Add(1)
 	}
 }
@@ -302,7 +302,6 @@ func (m *Messenger) lookUpAliases() {
 				m.undeliverable.Add(1)
 			}
 			cancel()
-			sleep(m.ctx, time.Second/lookupRate)
 		case <-m.ctx.Done():
 			return
 		}

@@ -34,7 +34,7 @@ type parcel struct {
 
 // send fails as ErrNoRoute or ErrCrowded if the message has certainly gone nowhere.
 func (m *Messenger) send(p parcel) error {
-	if p.to == m.self || p.to == (ln.NodeID{}) {
+	if p.to == m.self || p.to[0] == 0 { // Such an id is no public key, and would be taken for a label or an outlet.
 		return ErrNoRoute
 	}
 	if c := m.cfg.Cluster; c != nil && m.cfg.Links.InitOf(p.to) == nil && (p.order == 0 || c.NamesSenders()) {
@@ -82,6 +82,9 @@ type outlets struct {
 	usages  map[flow]*usage
 	sweptAt time.Time
 }
+
+// Dials and look-ups are shared as links are, under names that are no public keys.
+var visitOutlet, lookupOutlet = ln.NodeID{0, 1}, ln.NodeID{0, 2}
 
 type flow struct {
 	from sender

@@ -87,14 +87,23 @@ func (m *Messenger) reply(hub ln.NodeID, path ln.BlindedPath, content onion.Cont
 	if len(routes) == 0 {
 		return ErrNoRoute
 	}
-	message, err := m.wrap(curve.NewBatch(), routes[0], path, nil, content)
+	// Nothing tells us that a reply was lost, and the payer's next request would meet the same dead node. So a copy goes round
+	// that, if the link has room to spare.
+	err := m.sendReply(routes[0], path, content, customers)
+	if err == nil && len(routes) > 1 && len(routes[1]) > 2 {
+		_ = m.sendReply(routes[1], path, content, strangers)
+	}
+	return err
+}
+
+func (m *Messenger) sendReply(route []ln.NodeID, path ln.BlindedPath, content onion.Content, class uint8) error {
+	message, err := m.wrap(curve.NewBatch(), route, path, nil, content)
 	if err != nil {
 		return err
 	}
 	// Any payer can make its invoice a large one, and must not crowd out the others by that.
-	payers := sender{hub, customers}
 	if len(message.Packet) > lnwire.OnionSize {
-		payers.class = strangers
+		class = strangers
 	}
-	return m.send(parcel{from: payers, to: hub, message: message})
+	return m.send(parcel{from: sender{route[0], class}, to: route[0], message: message})
 }

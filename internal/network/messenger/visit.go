@@ -26,8 +26,7 @@ func (m *Messenger) visit(p parcel) error {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	waiting := m.visits[p.to]
-	// All dials share one outlet, which has the name of no node.
-	if m.ctx.Err() != nil || len(waiting) >= maxAwaitingVisit || waiting == nil && !m.outlets.admit(p.from, ln.NodeID{}, visitRate, 1, time.Now()) {
+	if m.ctx.Err() != nil || len(waiting) >= maxAwaitingVisit || waiting == nil && !m.outlets.admit(p.from, visitOutlet, visitRate, 1, time.Now()) {
 		return ErrCrowded
 	}
 	if m.visits[p.to] = append(waiting, p); waiting == nil {
