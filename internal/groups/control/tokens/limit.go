@@ -46,6 +46,7 @@ func (r *Registry) reserve(t *op.Token, c *charge, call *op.AuditRecord, most ln
 	}
 	more, left := max(most-c.Amount, 0), max(t.DailyLimit-t.Spent, 0)
 	if t.Unlimited { // It is counted all the same, since a rotation may give it a limit.
+		more = min(more, max(ln.MaxMoney.Msat()-t.Spent, 0)/2) // No number of calls can overflow the sum.
 		left = more
 	}
 	if more > left && r.expiring {

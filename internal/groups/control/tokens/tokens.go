@@ -128,8 +128,10 @@ func (r *Registry) rotate(q *op.RotateToken) (*op.Token, *op.Error) {
 	t.Nonce, t.Spent, t.Revoked, t.FormerNonce, t.FormerUntil = q.Nonce, old.Spent, time.Time{}, 0, time.Time{}
 	if t.Earlier = nil; q.Grace > 0 && old.Revoked.IsZero() {
 		t.FormerNonce, t.FormerUntil = old.Nonce, group.Sooner(now.Add(q.Grace), old.Expires)
-		for _, s := range old.InGrace(now) { // A shorter grace ends these sooner too.
-			t.Earlier = append(t.Earlier, op.FormerSecret{Nonce: s.Nonce, Until: group.Sooner(s.Until, now.Add(q.Grace))})
+		for _, s := range old.InGrace(now) { // None outlasts a later one, or the token's expiry.
+			if until := group.Sooner(s.Until, t.FormerUntil); until.After(now) {
+				t.Earlier = append(t.Earlier, op.FormerSecret{Nonce: s.Nonce, Until: until})
+			}
 		}
 	}
 	if len(t.Earlier) >= maxInGrace || len(t.Earlier) > 0 && !format.Has(format.EarlierSecrets) {

@@ -345,3 +345,23 @@ func TestANewLimitCountsWhatWasSpentWithoutOne(t *testing.T) {
 	require.Equal(t, &op.CallBegun{Repeat: true}, s.control.Ask(s.newCall("first", 2*limit)))
 	require.Equal(t, op.LimitExceeded, s.refusal(s.newCall("second", 1)))
 }
+
+func TestRenewingAnExpiredTokenRevivesNoSecret(t *testing.T) {
+	s, week := newScene(t, 1), 7*24*time.Hour
+	first := s.rotate(week, func(t *op.Token) { t.Expires = s.Now().Add(time.Hour) })
+	s.Advance(2 * time.Hour)
+	second := s.rotate(week, func(t *op.Token) { t.Expires = time.Time{} })
+	for _, nonce := range []uint64{first, second} {
+		require.IsType(t, &op.Error{}, s.control.Ask(&op.CheckToken{Name: "shop", Nonce: nonce}))
+	}
+}
+
+func TestNoFeeLimitOverflowsWhatAnUnlimitedTokenHasSpent(t *testing.T) {
+	s := newScene(t, 1)
+	s.rotate(0, func(t *op.Token) { t.DailyLimit, t.Unlimited = 0, true })
+	for i := range 5 {
+		s.begin(fmt.Sprint("any fee ", i), ln.MaxMoney.Msat())
+	}
+	s.rotate(0, func(t *op.Token) { t.DailyLimit, t.Unlimited = limit, false })
+	require.Equal(t, op.LimitExceeded, s.refusal(s.newCall("over", limit+1)))
+}
