@@ -248,8 +248,11 @@ func (w *Wallet) checkEarmarks(owner string, chosen []*coin, n Need) *op.Error {
 	return nil
 }
 
-// checkSweep refuses to take every free coin while a splice-in has yet to be given its own.
+// checkSweep refuses to take every free coin while a splice-in has yet to be given its own, or a final splice-out awaits its lock.
 func (w *Wallet) checkSweep() *op.Error {
+	if len(w.coinsWhere(func(c *coin) bool { return c.ripe(w.state.Height) && w.awaitsLock(c) })) > 0 {
+		return op.ErrUnlocked
+	}
 	var waiting ln.Sat
 	for owner, amount := range w.state.Earmarks {
 		if len(w.coinsWhere(func(c *coin) bool { return c.Owner == owner })) == 0 {

@@ -46,3 +46,19 @@ func TestASpliceOutWhoseChannelFallsSilentIsFreed(t *testing.T) {
 	r.mine(1)
 	r.shows(100_000, 0, 0)
 }
+
+func TestEverythingWaitsForTheLockOfAFinalSpliceOut(t *testing.T) {
+	r := unlocked(t)
+	r.pay(50_000)
+	r.mine(chain.FinalDepth)
+	all := op.Withdraw{Key: "all", All: true, Script: r.address()}
+	_, refusal := r.try(all)
+	require.Equal(t, op.ErrUnlocked, refusal)
+	r.do(func() { _, refusal = r.w.Everything(Need{FeeRate: market}, 0) })
+	require.Equal(t, op.ErrUnlocked, refusal)
+
+	r.do(func() { r.w.NoteSpliceOut(SpliceOut{Channel: 1, Key: "out"}) })
+	sent, refusal := r.try(all)
+	require.Nil(t, refusal)
+	require.EqualValues(t, 150_000, sent.Amount+sent.Fee)
+}
