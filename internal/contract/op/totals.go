@@ -81,11 +81,7 @@ func (t *Totals) Count(c *Channel) {
 		t.QueuedIn += c.QueuedIn
 		t.QueuedOut += c.QueuedIn - c.Queued
 	case ChannelClosing, ChannelForceClosing:
-		if c.ClosingTx == (chainhash.Hash{}) && c.Recovering == c.Local.Sat() { // Only the transaction drops the fraction of a satoshi.
-			t.Closing += c.Local
-		} else {
-			t.Closing += c.Recovering.Msat()
-		}
+		t.Closing += c.Recovering.Msat() + c.Local - c.Local.Sat().Msat() // The books drop the fraction of a satoshi when the close ends.
 	case ChannelClosed:
 		return
 	}
