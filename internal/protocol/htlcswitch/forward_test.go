@@ -283,13 +283,26 @@ func TestAForwardWhoseHTLCIsOverIsNotOfferedAgain(t *testing.T) {
 	expect(t, after, "claimed")
 }
 
+func TestANodeShortOfSpaceMakesNoInvoiceButRepeatsOne(t *testing.T) {
+	_, hub, _, _ := twoPhones(t)
+	add := func(hash ln.Hash) string {
+		return verdict(hub.ask(hash, &op.AddInvoice{Hash: hash, Expires: hub.net.Now().Add(time.Hour)}))
+	}
+	expect(t, add(ln.Hash{1}), "open")
+	hub.shortOfSpace = true
+	expect(t, add(ln.Hash{1}), "open")
+	expect(t, add(ln.Hash{2}), "unavailable")
+	hub.shortOfSpace = false
+	expect(t, add(ln.Hash{2}), "open")
+}
+
 func TestANodeShortOfSpaceFinishesItsPaymentsAndBeginsNone(t *testing.T) {
 	n, hub, a, b := twoPhones(t)
 	held, preimage := b.node.bill(hold, b.far.hint())
 	a.node.pay(held)
 	for _, nd := range []*node{hub, a.node, b.node} {
-		nd.shortOfSpace = true
 		pay, _ := b.node.bill(nil, b.far.hint())
+		nd.shortOfSpace = true
 		expect(t, a.node.pay(pay), "unavailable")
 		nd.shortOfSpace = false
 		expect(t, a.node.pay(pay), "succeeded")

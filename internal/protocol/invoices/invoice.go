@@ -72,7 +72,10 @@ func (inv *invoice) view() *op.Invoice {
 	}
 }
 
-func (reg *Registry) addInvoice(add *op.AddInvoice) any {
+func (reg *Registry) addInvoice(add *op.AddInvoice) any { return reg.addUnless(nil, add) }
+
+// addUnless answers a repeat whatever the obstacle.
+func (reg *Registry) addUnless(obstacle *op.Error, add *op.AddInvoice) any {
 	inv := &invoice{
 		Hash: add.Hash, Preimage: add.Preimage, Secret: add.Secret, Amount: add.Amount,
 		FinalDelta: cmp.Or(add.FinalDelta, reg.cfg.FinalDelta, switchkit.DefaultFinalDelta), Created: reg.shard.Date(), Expires: add.Expires,
@@ -103,7 +106,7 @@ func (reg *Registry) addInvoice(add *op.AddInvoice) any {
 		}
 		return old.view()
 	}
-	if err := reg.prunedInvoice(inv.Hash); err != nil {
+	if err := cmp.Or(reg.prunedInvoice(inv.Hash), obstacle); err != nil {
 		return err
 	}
 	if indexed {

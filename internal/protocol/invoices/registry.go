@@ -73,7 +73,7 @@ func New(shard *switchkit.Shard, channels Channels, reviewer *restore.Reviewer, 
 func (reg *Registry) Call(c *group.Call) bool {
 	switch request := c.Request.(type) {
 	case *op.AddInvoice:
-		c.Reply(reg.addInvoice(request))
+		c.Reply(reg.addUnless(reg.shard.NoRoom(), request))
 	case *op.GetInvoice:
 		c.Reply(reg.getInvoice(request))
 	case *op.SettleInvoice:

@@ -1,6 +1,8 @@
 package switchkit
 
 import (
+	"cmp"
+
 	"harborlane.example/spliced/internal/bolt/onion"
 	"harborlane.example/spliced/internal/contract/op"
 )
@@ -19,9 +21,12 @@ func (s *Shard) Unsynced() *op.Error {
 }
 
 // Unable says why no payment may begin here. A machine that is short of disk space, too, only finishes those that it has.
-func (s *Shard) Unable() *op.Error {
+func (s *Shard) Unable() *op.Error { return cmp.Or(s.NoRoom(), s.Unsynced()) }
+
+// NoRoom refuses what would add rows to a disk whose last space is kept for the payments under way.
+func (s *Shard) NoRoom() *op.Error {
 	if s.ShortOfSpace != nil && s.ShortOfSpace() {
 		return op.Errorf(op.Unavailable, "the node's disk is nearly full")
 	}
-	return s.Unsynced()
+	return nil
 }
