@@ -196,6 +196,9 @@ func (c *control) Step(events []any) (wake time.Time) {
 		}
 		wake = group.Sooner(wake, group.Sooner(c.wallet.Lender.CutForCloses(), c.wallet.Overdue(c.askLapse)))
 		c.offerSwapIn()
+		if c.toldReserve.empty {
+			c.tellReserve(c.blocks.Tip())
+		}
 	}
 	wake = group.Sooner(wake, group.Sooner(c.moves.Tick(), c.tokens.Tick()))
 	c.recountLoans()

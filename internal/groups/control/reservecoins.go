@@ -16,13 +16,13 @@ type toldReserve struct {
 	by    *slot.Map
 }
 
-// tellReserve follows each block.
+// tellReserve follows each block, and each Step while the wallet is empty, since any may free a coin.
 func (c *control) tellReserve(height int32) {
 	if !c.Coordinator || c.AnchorReserve == 0 || height < c.blocks.Tip() {
 		return
 	}
 	coins, told := c.wallet.ReserveCoins(), &c.toldReserve
-	empty := format.Has(format.EmptyWallets) && !c.wallet.CanTimeOut()
+	empty := format.Has(format.EmptyWallets) && !c.wallet.CanTimeOut(c.coordinator.Settles)
 	if told.by == c.slots.Map && told.empty == empty && slices.Equal(coins, told.coins) {
 		return
 	}

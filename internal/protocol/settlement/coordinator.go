@@ -153,6 +153,11 @@ func (c *Coordinator) Call(call *group.Call) bool {
 	return true
 }
 
+// Settles reports whether a name in the wallet is that of an open settlement.
+func (c *Coordinator) Settles(owner string) bool {
+	return slices.ContainsFunc(c.open, func(s *settlement) bool { return s.owner() == owner })
+}
+
 func (c *Coordinator) find(id uint64) *settlement {
 	for _, s := range c.open {
 		if s.ID == id {

@@ -68,18 +68,21 @@ func (w *Wallet) forCloses() ln.Sat {
 }
 
 // WholeCover is the money that could pay for closes: what the coins that are free, coming or lent to closes are worth at risk.PlannedRate.
-func (w *Wallet) WholeCover() ln.Sat { return w.coverAt(risk.PlannedRate) }
-
-// CanTimeOut reports whether that money could pay for one close with one timeout, at the market's feerate.
-func (w *Wallet) CanTimeOut() bool {
-	market := w.source.FeeRate()
-	return w.coverAt(market) >= market.Fee(risk.Close{Outputs: 1}.PackageWeight()+risk.ClaimWeight)
+func (w *Wallet) WholeCover() ln.Sat {
+	return w.coverAt(risk.PlannedRate, func(string) bool { return false })
 }
 
-func (w *Wallet) coverAt(rate ln.FeeRate) (cover ln.Sat) {
+// CanTimeOut reports whether that money could pay for one close with one timeout, at the market's feerate.
+// It also counts the coins of the owners that will return them as change.
+func (w *Wallet) CanTimeOut(returns func(owner string) bool) bool {
+	market := w.source.FeeRate()
+	return w.coverAt(market, returns) >= market.Fee(risk.Close{Outputs: 1}.PackageWeight()+risk.ClaimWeight)
+}
+
+func (w *Wallet) coverAt(rate ln.FeeRate, returns func(owner string) bool) (cover ln.Sat) {
 	for _, row := range w.View().Coins {
 		c := w.coins[row.OutPoint]
-		if row.ReservedBy == "" || row.ReservedBy == anchorOwner || c.Owner != "" && c.Claimant != 0 {
+		if row.ReservedBy == "" || row.ReservedBy == anchorOwner || c.Owner != "" && c.Claimant != 0 || returns(row.ReservedBy) {
 			cover += max(0, row.Amount-rate.Fee(bolt3.KeyInputWeight))
 		}
 	}
