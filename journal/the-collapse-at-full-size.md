@@ -68,3 +68,7 @@ The logs of that run say more than we first read in them.
 - A minute after the load had ended, every machine still spent over 2 cores in the kernel, as at the peak. That was the refused peers' dials.
 
 [million-3](bugs/million-3-a-full-machine-does-not-know-it.md) has the fix. We did not make a full machine close idle links for peers that payments wait for. That would break the promise that it serves those that it has, and each closed phone would dial again at once.
+
+## Does it recover with that fix?
+
+One host shows the fix only with a few thousand descriptors and no network. So `million.toml` runs once more, at 20fe5a18, on five machines and eighteen hosts of peers as before.
