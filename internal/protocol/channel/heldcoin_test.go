@@ -19,11 +19,11 @@ func TestAHubForwardsWhileASettlementHoldsItsOnlyCoin(t *testing.T) {
 	end := w.Open(member, 1_000_000, 0, hub)[0]
 	end.Request(-100_000, op.SpliceAuto)
 	w.Run()
-	end.Out.HoldAt(lnwire.TypeCommitmentSigned)
+	end.Out.HoldAt(lnwire.TypeDraftAck)
 	hub.Call(&op.Settle{Key: "held"})
 	w.Advance(1500 * time.Millisecond)
 	w.Mine(1)
-	require.Zero(t, hub.Wallet().Spendable)
+	require.Positive(t, hub.Wallet().Reserved)
 	from.Pay(to, smallPayment.Msat()).Succeeds()
 }
 
@@ -37,7 +37,7 @@ func TestAHubForwardsAgainAsSoonAsItsOnlyCoinIsFree(t *testing.T) {
 	hub.Call(&op.Open{Key: "held", Channels: []op.NewChannel{{Peer: peer.ID, Capacity: 1_000_000}}})
 	w.Run()
 	w.Mine(1)
-	require.Zero(t, hub.Wallet().Spendable)
+	require.Positive(t, hub.Wallet().Reserved)
 	peerOut.Release()
 	w.Advance(time.Second)
 	from.Pay(to, smallPayment.Msat()).Succeeds()
