@@ -175,6 +175,11 @@ func (s *memberSplice) receiveAsk(id chainhash.Hash) {
 }
 
 func (s *memberSplice) expire() (wake time.Time) {
+	// The next connection may be up already. The hub keeps our place on that, and would take a roll_end for a refusal.
+	if s.expires.IsZero() && len(s.Candidates) == 0 && !s.attempting() {
+		s.quit(errors.New("its connection ended"))
+		return wake
+	}
 	now := s.sp.node.Now
 	s.abortUnasked(func(k *settlementCandidate) bool { return !now.Before(k.made.Add(askTimeout)) }, errNotAsked)
 	for _, k := range s.Candidates {
