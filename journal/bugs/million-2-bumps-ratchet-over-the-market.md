@@ -12,7 +12,7 @@ In a test with full blocks that paid 1.25 times the estimate, the settlement wen
 is not what it lacked. After such a block the hub only follows the estimate. In the same test the settlement now stops at 1.5 times the estimate, and rises again after a block that does outbid it.
 A miner can inflate its block's mean by paying itself, which brings back the old schedule and no more.
 
-**Not taken.** A block with room to spare proves the same. But a miner can have a floor of its own, and the lab's chain models the whole market as such a floor under nearly empty blocks. A settlement with too low an estimate would wait there for good.
-So those blocks still raise the fee, and **the lab's held settlements still ratchet**. On a real chain, blocks with room mean a low market, where four times the estimate is little.
+**Blocks with room (roll-23).** Such a block proves nearly the same, but a miner can have a floor of its own, and a settlement with too low an estimate would wait there for good.
+So those raise the fee only to twice the estimate, and to four times once four deadlines have passed.
 
-**Test.** `TestASettlementIsNotBumpedFarAboveTheBlocksThatLeaveItOut`.
+**Tests.** `TestASettlementIsNotBumpedFarAboveTheBlocksThatLeaveItOut` and `TestBlocksWithRoomRaiseASettlementOnlyToTwiceTheEstimate`.

@@ -52,7 +52,8 @@ func TestAClaimDoublesTowardItsDeadline(t *testing.T) {
 }
 
 func TestASettlementPassesTheMarketOnlyNearItsDeadline(t *testing.T) {
-	require.Equal(t, ln.FeeRate(1000), SettlementRate(1000, 1253, 1000, 2, 6))
-	require.Equal(t, ln.FeeRate(1500), SettlementRate(1000, 1253, 1000, 3, 6))
-	require.Equal(t, ln.FeeRate(4000), SettlementRate(3500, 3753, 1000, 9, 6))
+	require.Equal(t, ln.FeeRate(1000), SettlementRate(1000, 1253, 1000, 2, 6, true))
+	require.Equal(t, ln.FeeRate(1500), SettlementRate(1000, 1253, 1000, 3, 6, true))
+	require.Equal(t, ln.FeeRate(4000), SettlementRate(3500, 3753, 1000, 9, 6, true))
+	require.Equal(t, ln.FeeRate(2000), SettlementRate(1500, 1753, 1000, 9, 6, false))
 }

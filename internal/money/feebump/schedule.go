@@ -18,15 +18,20 @@ func ClaimRate(last, market, due ln.FeeRate, racing bool) ln.FeeRate {
 }
 
 // maxOverMarket bounds a settlement's automatic bumps. What does not confirm at that rate is not short of a fee.
-const maxOverMarket = 4
+// A block that had room for it shows at most that its miner has a floor, so for roomDeadlines that raises it only to maxOverRoom.
+const maxOverMarket, maxOverRoom, roomDeadlines = 4, 2, 4
 
 // SettlementRate is the next feerate for a settlement that has waited some blocks of its deadline. It follows the market and,
-// from half way to the deadline, adds half with each block. least is the smallest raise that is worth a bump.
-func SettlementRate(last, least, market ln.FeeRate, waited, deadline int32) ln.FeeRate {
+// from half way to the deadline, adds half with each block. least is the smallest raise that is worth a bump, and full describes the last block.
+func SettlementRate(last, least, market ln.FeeRate, waited, deadline int32, full bool) ln.FeeRate {
 	if 2*waited < deadline {
 		return market
 	}
-	return max(market, min(max(last*3/2, least), maxOverMarket*market))
+	most := maxOverRoom * market
+	if full || waited >= roomDeadlines*deadline {
+		most = maxOverMarket * market
+	}
+	return max(market, min(max(last*3/2, least), most))
 }
 
 // sleepersSteps is how often the Due of a sleeper halves over a whole window: once a day, in the two weeks that a phone has to punish.

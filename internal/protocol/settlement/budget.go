@@ -96,7 +96,7 @@ func (s *settlement) chase(b *chain.Block) (changed bool) {
 	// A full block that pays less than the settlement has left it out for another reason than its fee. Each needless
 	// bump would cost twice, since any later replacement must outbid it.
 	if b.Price == 0 || b.Price >= s.highest() {
-		rate = feebump.SettlementRate(s.highest(), least, rate, b.Height-s.ReleasedAt, s.c.Fees.Deadline)
+		rate = feebump.SettlementRate(s.highest(), least, rate, b.Height-s.ReleasedAt, s.c.Fees.Deadline, b.Price != 0)
 	}
 	rate = min(rate, s.affordable(s.limit(s.Budget), op.BumpChild))
 	if rate < least {

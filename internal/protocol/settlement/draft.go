@@ -49,6 +49,10 @@ func (s *settlement) fit() {
 
 // draft builds the next round's transaction and sends it out.
 func (s *settlement) draft() {
+	if s.mustNotReplace() {
+		s.giveUp(spoiledTooOften)
+		return
+	}
 	if s.Asks >= splice.MaxCandidates && len(s.Released) > 0 && !s.Rescuing {
 		// Another would hold only those that have sat rounds out.
 		s.giveUp("its members hold as many transactions as they can; bump it by a child")

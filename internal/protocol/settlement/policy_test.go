@@ -35,7 +35,7 @@ func TestASettlementIsBumpedTowardItsDeadline(t *testing.T) {
 	h, _, release := stuck(t, settlement.Fees{Budget: 1_000_000, Deadline: 6})
 	after := func(want ln.FeeRate) {
 		t.Helper()
-		h.Mine(1)
+		h.mineFull(10 * market)
 		rig.Equal(h.World, "the rate", h.last().FeeRate, want)
 	}
 	after(market)
@@ -44,7 +44,7 @@ func TestASettlementIsBumpedTowardItsDeadline(t *testing.T) {
 	h.hub.Failover(h.hub.Control())
 	after(3 * market)
 	after(3 * market * 3 / 2)
-	h.Mine(1)
+	h.mineFull(10 * market)
 	after(8 * market)
 	after(8 * market)
 	tx := h.last().Released[0]
@@ -53,6 +53,17 @@ func TestASettlementIsBumpedTowardItsDeadline(t *testing.T) {
 	h.Mine(3)
 	h.released(2)
 	h.locked(h.phones...)
+}
+
+func TestBlocksWithRoomRaiseASettlementOnlyToTwiceTheEstimate(t *testing.T) {
+	h, _, _ := stuck(t, settlement.Fees{Budget: 1_000_000, Deadline: 6})
+	for range 23 {
+		h.Mine(1)
+	}
+	rig.Equal(h.World, "the rate", h.last().FeeRate, 2*market)
+	h.Mine(1)
+	h.Mine(1)
+	rig.Equal(h.World, "the rate once the miners seem to have a higher floor", h.last().FeeRate, 4*market)
 }
 
 func TestAutomaticBumpsStayWithinTheBudget(t *testing.T) {

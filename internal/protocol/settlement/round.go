@@ -161,6 +161,7 @@ func (s *settlement) redo() {
 	if s.Phase != drafting || s.Rounds > maxObjections+1 {
 		s.Failures++
 	}
+	s.leaveOutSiblings()
 	s.abortRound()
 	if present := s.present(); s.spoiled() && len(present) > 1 {
 		// The coins stay, so those that draw on them do too, if there are enough others.

@@ -64,3 +64,35 @@ func TestACrowdCannotPushTheOthersOutOfABroadcastSettlement(t *testing.T) {
 	h.Mine(3)
 	h.locked(h.phones[0])
 }
+
+func TestACrowdThatSpoilsAReplacementLeavesRoomAndTheBumpIsMade(t *testing.T) {
+	t.Parallel()
+	h := queued(t, 17)
+	h.settle(brief)
+	withholdInTurn(h.phones[1:])
+	for _, rate := range []ln.FeeRate{2 * market, 4 * market} {
+		h.bump(rate, 2*time.Minute)
+		rig.Equal(h.World, "the honest member's candidates", len(h.phones[0].View().Candidates), 1+12)
+		rig.Equal(h.World, "the rate", h.last().FeeRate, rate)
+	}
+	h.Mine(3)
+	h.locked(h.phones[0])
+}
+
+func TestAPeerThatSpoilsAReplacementSitsOutWithAllItsChannels(t *testing.T) {
+	t.Parallel()
+	h := queued(t, 2)
+	honest, spoiler := h.phones[0], h.phones[1]
+	h.Fund([]*rig.Node{h.hub}, rig.Coin)
+	for _, e := range h.Open(h.hub, 200_000, 100_000_000, slices.Repeat([]*rig.Node{spoiler.Node}, 14)...) {
+		e.Far.Request(-10_000, op.SpliceAuto)
+	}
+	h.Run()
+	h.settle(brief)
+	withholdInTurn([]*rig.End{spoiler})
+	h.bump(2*market, 2*time.Minute)
+	rig.Equal(h.World, "the honest member's candidates", len(honest.View().Candidates), 1+3+1)
+	h.released(16, 1)
+	h.Mine(3)
+	h.locked(honest)
+}

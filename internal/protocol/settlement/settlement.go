@@ -181,7 +181,11 @@ type settlement struct {
 // fundingBlocks is how long a settlement waits for the hub to have a free coin, while no other gets one either.
 const fundingBlocks = 12
 
-const noMembers = "no member is left"
+// These are the reasons for which a child takes the place of a replacement.
+const (
+	noMembers       = "no member is left"
+	spoiledTooOften = "members have withheld their signatures too often, so a child makes its bumps"
+)
 
 func (c *Coordinator) begin(members []*member, rate ln.FeeRate, budget ln.Sat) *settlement {
 	id := c.newID()
@@ -414,7 +418,7 @@ func (s *settlement) giveUp(reason string) {
 		return
 	}
 	s.c.Log.Warn("settlement was not replaced", "settlement", s.ID, "reason", reason)
-	if s.Hasty && reason == noMembers && s.FeeRate > s.newest().FeeRate {
+	if (s.Hasty && reason == noMembers || reason == spoiledTooOften) && s.FeeRate > s.newest().FeeRate {
 		s.ChildRate, s.ChildDue = s.highest(), true // which needs none
 	}
 	s.FeeRate, s.RoundRate, s.Reason = s.newest().FeeRate, 0, "not replaced: "+reason

@@ -19,6 +19,34 @@ func (s *settlement) spoiled() bool {
 	return len(s.Released) == 0 && (s.Failures >= splitAfter || s.Phase == asking && s.Asks >= splitAfter)
 }
 
+// mostSpoiled is how many of a member's candidates such rounds may use up. The rest is for the replacements that cannot be done without.
+const mostSpoiled = 12
+
+// wasted counts the rounds that have asked for input signatures, and released nothing.
+func (s *settlement) wasted() int { return s.Asks - len(s.Released) }
+
+// mustNotReplace reports whether a replacement would fill its members' room for a bump that a child can make.
+func (s *settlement) mustNotReplace() bool {
+	return len(s.Released) > 0 && s.wasted() >= mostSpoiled && !s.Rescuing && !s.rivalled && !s.unopposed
+}
+
+// leaveOutSiblings follows a round of a replacement, which cannot be halved. Once those keep being spoiled, a peer
+// that withholds its signatures for one channel sits out with all.
+func (s *settlement) leaveOutSiblings() {
+	if len(s.Released) == 0 || s.Phase != asking || s.wasted() < splitAfter {
+		return
+	}
+	withheld := map[ln.NodeID]bool{}
+	for _, m := range s.members {
+		if m.LeftOut != "" && m.Part != nil && s.c.suspects(m.Channel) && s.Draft.holds(m) {
+			withheld[m.Peer] = true
+		}
+	}
+	for _, m := range s.where(func(m *member) bool { return m.LeftOut == "" && withheld[m.Peer] }) {
+		s.leaveOut(m, "another channel of its peer has withheld its signatures", false)
+	}
+}
+
 // split moves members to a settlement of their own, so that bad ones hold up only their half. They
 // keep their Parts, and to them it is one more round.
 func (s *settlement) split(moved []*member) {
