@@ -170,6 +170,7 @@ func (c *Client) conclude(ctx context.Context, out *outgoing, verdict error) (re
 	switch {
 	case verdict == nil || AlreadyKnown(verdict):
 		verdict = nil
+		c.recent.add(out.id, out.raw)
 	case slices.ContainsFunc(c.aside, out.childOf) || HasCode(verdict, CodeVerify) && c.awaitsParent(ctx, out):
 		c.aside = append(c.aside, out)
 		return false
@@ -211,12 +212,30 @@ func (c *Client) awaitsParent(ctx context.Context, child *outgoing) (awaits bool
 		if !c.accepted.lately(spent.Hash) {
 			continue
 		}
-		awaits = true
 		if c.hasParent(ctx, spent) {
 			delete(c.accepted, spent.Hash)
+		} else if c.evicted(ctx, spent.Hash) {
+			continue
 		}
+		awaits = true
 	}
 	return awaits
+}
+
+// evicted sends a missing parent once more, and reports whether the server now refuses it. One that is on its way is accepted again.
+func (c *Client) evicted(ctx context.Context, id chainhash.Hash) bool {
+	parent := &outgoing{id: id, raw: c.recent.take(id)}
+	if parent.raw == nil {
+		return false
+	}
+	verdict, err := c.sendAlone(ctx, parent)
+	if err != nil || verdict == nil || AlreadyKnown(verdict) {
+		return false
+	}
+	if c.accepted.note(id, verdict); BelowFloor(verdict) {
+		c.cheap.add(id, parent.raw)
+	}
+	return true
 }
 
 // hasParent reports whether the server has the transaction of an output, in its mempool or in a block.

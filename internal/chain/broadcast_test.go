@@ -165,6 +165,16 @@ func TestAChildCarriesBackAParentThatWasJustEvicted(t *testing.T) {
 	require.Len(t, r.Mempool(), 2)
 }
 
+func TestAChildCarriesBackAnEvictedParentThatWasNotSentAgain(t *testing.T) {
+	r := newRig(t, 1)
+	parent := chaintest.Spend(r.coins, worth-200)
+	c := dial(t, chain.Config{URL: r.url})
+	require.NoError(t, broadcast(t, c, parent))
+	r.SetMempoolMinFee(ln.SatPerVByte(20))
+	require.NoError(t, broadcast(t, c, chaintest.Spend(chaintest.Out(parent, 0), worth-50_000)))
+	require.Len(t, r.Mempool(), 2)
+}
+
 // A child of the peer's commitment is refused until that appears, while a rival child spends its coin.
 func TestAChildDoesNotWaitForAParentWhoseOutputARivalSpends(t *testing.T) {
 	for blocks := range 2 {

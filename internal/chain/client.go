@@ -100,9 +100,10 @@ type Client struct {
 	refusing bool
 	greeted  bool
 	// Only the broadcasting goroutine uses these.
-	cheap    cheapTxs
-	aside    []*outgoing
-	accepted acceptedTxs
+	// cheap has those that the mempool refused for their own fee, and recent those that it accepted.
+	cheap, recent rawTxs
+	aside         []*outgoing
+	accepted      acceptedTxs
 	// peeksFail is since when looks into the mempool have failed. Only their goroutine uses it, and pool.
 	peeksFail time.Time
 	pool      poolInputs

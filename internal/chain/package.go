@@ -13,18 +13,26 @@ import (
 // maxCheapBytes bounds the transactions that wait for a child. Each is sent again in the next block.
 const maxCheapBytes = 32 << 20
 
-// cheapTxs holds the transactions that the mempool refused for their own fee.
-type cheapTxs struct {
+// rawTxs holds transactions that a child may need.
+type rawTxs struct {
 	byID  map[chainhash.Hash]Hex
 	bytes int
 }
 
-func (c *cheapTxs) add(id chainhash.Hash, raw Hex) {
+func (c *rawTxs) add(id chainhash.Hash, raw Hex) {
 	if c.byID == nil || c.bytes > maxCheapBytes {
-		*c = cheapTxs{byID: map[chainhash.Hash]Hex{}}
+		*c = rawTxs{byID: map[chainhash.Hash]Hex{}}
 	}
 	c.bytes += len(raw) - len(c.byID[id])
 	c.byID[id] = raw
+}
+
+// take removes a transaction, and returns it or nil.
+func (c *rawTxs) take(id chainhash.Hash) Hex {
+	raw := c.byID[id]
+	delete(c.byID, id)
+	c.bytes -= len(raw)
+	return raw
 }
 
 // BelowFloor reports whether a transaction was refused for its own feerate: by a full mempool, or by the server's -minrelaytxfee.

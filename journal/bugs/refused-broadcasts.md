@@ -28,4 +28,4 @@ its parent was accepted, until the server shows the parent. This was shown on a 
 That brought funds-2 back. A parent that the mempool evicted within those 2 minutes still counted as on its way, so its child was set aside and never sent with it as a package. The server's latest verdict on the parent now decides (`TestAChildCarriesBackAParentThatWasJustEvicted`).
 A parent also seemed missing while a rival in the mempool spent its output, since `gettxout` hides such an output. A refused child was then retried for 2 minutes with no verdict. In the scene of claims-1 one was mined that way, too late to help, for 199,670 sat.
 The client now asks for the parent itself (`TestAChildDoesNotWaitForAParentWhoseOutputARivalSpends`).
-A child of an evicted parent that has not been sent again still waits out the 2 minutes.
+A child of an evicted parent that had not been sent again still waited out the 2 minutes (roll-23). That the server lacks a parent does not tell an eviction from a private broadcast, so the client keeps up to 32 MB of accepted transactions, and sends the parent once more (`TestAChildCarriesBackAnEvictedParentThatWasNotSentAgain`).
