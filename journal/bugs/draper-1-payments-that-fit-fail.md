@@ -27,6 +27,15 @@ The search then gave up, because it never split below 10,000 sat. That floor is 
 | Failed before | 0 | 1 | 15 | | |
 | Fail now | 0 | 0 | 0 | 21 | 30 |
 
-The rest is open. Each further HTLC takes some room for its own fees, so we expect that only nearly exact first guesses would fit there. We have not tried that.
+The rest is open. Each further HTLC takes some room for its own fees, so only nearly exact first guesses fit there.
+
+We built [a retry that begins with one part for each path](../retrying-at-learned-bounds.patch), as large as all that had arrived by it. Of the same 30 sets, with five tries of over a minute each:
+
+| Share of the room | 98% | 99% |
+| --- | --- | --- |
+| Paid without it | 9 | 0 |
+| Paid with it | 13 | 0 |
+
+A trace showed why. The last node forwards over whichever of its channels has room, so the payer does not know which carried a part. It had put 203,000 sat down to a channel that holds 121,000. We did not keep it.
 
 **Tests.** `TestAPaymentThatNearlyFillsRemoteChannelsIsMade`, `TestRandomRemoteChannelsAreNearlyFilled` and `TestOpenBugAPaymentThatAlmostExactlyFillsRemoteChannelsFails`.
