@@ -92,12 +92,14 @@ func (p *Phone) WaitLocked(ctx context.Context, splice *pb.Splice) (*pb.Splice, 
 func (p *Phone) WaitUnneeded(ctx context.Context, channel string) error {
 	// Until the peer has been heard, what the channel shows may be from before a sleep.
 	since, free := time.Now(), time.Time{}
+	var open string
 	_, err := awaitOffDuty(ctx, p, func() (*pb.Channel, error) {
 		answer, err := p.GetChannel(ctx, &pb.GetChannelRequest{Channel: channel})
 		c := answer.GetChannel()
 		if err != nil || !c.Needed && (!live(c) || c.ClosingTxid != "") {
 			return c, err
 		}
+		open = stillOpen(c)
 		if c.Needed || !c.Online {
 			since, free = time.Now(), time.Time{}
 			return nil, nil
@@ -115,7 +117,30 @@ func (p *Phone) WaitUnneeded(ctx context.Context, channel string) error {
 		}
 		return nil, err
 	})
-	return err
+	return explained(ctx, err, open)
+}
+
+// stillOpen says why a channel keeps a wait from ending, or returns "".
+func stillOpen(c *pb.Channel) string {
+	switch {
+	case !c.Online:
+		return fmt.Sprintf("channel %s is not online", c.Alias)
+	case unfinished(c):
+		return fmt.Sprintf("channel %s has a payment in flight", c.Alias)
+	case c.Needed && c.Unconfirmed:
+		return fmt.Sprintf("channel %s needs the node, and cannot be spliced until its funding has confirmed", c.Alias)
+	case c.Needed:
+		return fmt.Sprintf("channel %s needs the node for a splice, a close or a claim", c.Alias)
+	}
+	return ""
+}
+
+// explained adds what was still open to the bare error of a wait whose time has run out.
+func explained(ctx context.Context, err error, open string) error {
+	if open == "" || ctx.Err() == nil || err == nil || err.Error() != ctx.Err().Error() {
+		return err
+	}
+	return fmt.Errorf("%w: %s", err, open)
 }
 
 // Leave is for an app that is about to be suspended. It ends the foreground, waits as WaitCurrent does, and
@@ -125,14 +150,19 @@ func (p *Phone) Leave(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	var open string
 	_, err = awaitOffDuty(ctx, p, func() (*[]*pb.Channel, error) {
 		channels, err := p.allChannels(ctx)
-		if err != nil || slices.ContainsFunc(*channels, unfinished) {
+		if err != nil {
 			return nil, err
+		}
+		if i := slices.IndexFunc(*channels, unfinished); i >= 0 {
+			open = stillOpen((*channels)[i])
+			return nil, nil
 		}
 		return channels, nil
 	})
-	return err
+	return explained(ctx, err, open)
 }
 
 func unfinished(c *pb.Channel) bool { return live(c) && c.Htlcs > 0 }
@@ -179,11 +209,8 @@ func awaitOffDuty[T any](ctx context.Context, p *Phone, look func() (*T, error))
 		}
 		return nil, nil
 	})
-	if err != nil && ctx.Err() != nil && last != "" {
-		err = fmt.Errorf("%w: %s", err, last)
-	}
 	if err != nil {
-		return answer, err
+		return answer, explained(ctx, err, last)
 	}
 	if unsealed := p.machine.Node.Seal(ctx); unsealed != "" {
 		return nil, cmp.Or(p.superseded(), fmt.Errorf("%w: %s", ctx.Err(), unsealed))

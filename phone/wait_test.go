@@ -2,6 +2,7 @@ package phone_test
 
 import (
 	"context"
+	"errors"
 	"path/filepath"
 	"strings"
 	"syscall"
@@ -90,6 +91,32 @@ func TestAPhoneIsNotUnneededUntilItHasHeardItsHub(t *testing.T) {
 	require.NoError(t, syscall.Kill(c.hub.PID(), syscall.SIGCONT))
 	require.NoError(t, c.HandleWake(c.ctx))
 	require.NoError(t, c.waitUnneeded(c.ctx))
+}
+
+func TestAWaitSaysWhichChannelKeepsItOpen(t *testing.T) {
+	c := newCustomer(t)
+	c.hub.Kill()
+	c.Until("the wait names the channel", func() bool {
+		brief, cancel := context.WithTimeout(c.ctx, time.Second)
+		defer cancel()
+		err := c.HandleWake(brief)
+		return errors.Is(err, context.DeadlineExceeded) && strings.Contains(err.Error(), c.channel.Alias+" is not online")
+	})
+}
+
+func TestASpliceWarnsOfAFeerateThatASettlementIgnores(t *testing.T) {
+	c := newCustomer(t)
+	request := &pb.SpliceOutRequest{IdempotencyKey: "later", Channel: c.channel.Alias, AmountSat: 50_000, FeeRateSatPerVbyte: 3, Mode: pb.SpliceMode_SPLICE_MODE_SETTLEMENT}
+	answer, err := c.SpliceOut(c.ctx, request)
+	require.NoError(t, err)
+	require.Contains(t, answer.Warning, "does not apply")
+	_, err = c.CancelSplice(c.ctx, &pb.CancelSpliceRequest{Channel: c.channel.Alias})
+	require.NoError(t, err)
+
+	request.IdempotencyKey, request.Mode = "now", pb.SpliceMode_SPLICE_MODE_NOW
+	answer, err = c.SpliceOut(c.ctx, request)
+	require.NoError(t, err)
+	require.Empty(t, answer.Warning)
 }
 
 func TestAChannelIsNotOpenForPaymentsWhileThePhoneIsBlind(t *testing.T) {

@@ -8,4 +8,4 @@
 
 **Tests.** `TestASpliceThatCannotConfirmIsNotPending`, `TestACoinOnItsWayBackIsNotAlsoSplicingIn`. **Cost.** None.
 
-**Not changed.** Such a candidate is listed with `dead` unset. That flag also says that no more commitments are signed on it, and here they are.
+Such a candidate is listed as [`abandoned`](roll-18-a-cancelled-candidate-and-an-ignored-feerate.md).

@@ -16,4 +16,19 @@ With riders there is still one request, which locks at most once, and no part of
 
 **Cost.** A peer feature, and a field of format 10. A phone of 0.6.0 still gets a splice for each payment. Cancelling the splice cancels its riders too.
 
-**What is left.** Each payment still pays its own fee. A user's own splice that is too cheap to be mined still holds the pushes up until it is bumped.
+## A splice that is too cheap to be mined
+
+A user's own splice still held the pushes up, in one test for 220 blocks. The only bound was an alarm after 144 blocks, and then 144 more for each push.
+
+| Option | Result |
+| --- | --- |
+| Pay each push by a new channel after a few blocks | It bounds the wait, but a burst of 16 would leave the user with 16 channels |
+| Have the phone bump its own splice | It spends the user's money unasked, and does nothing for phones of 0.6.0 |
+| **The hub replaces the splice, and falls back on new channels** | Taken (`splicing/overdue.go`) |
+
+After 6 blocks the hub wakes the phone, and proposes BOLT 2's replacement at the market's rate. As its initiator the hub pays for the shared input and output, and the phone for its own, within its fee limit.
+A push that still waits 30 blocks after the phone has come is handed over as a debt, as after any failed request, and later payments get a new channel. The blocks count from the phone's return, since neither cure works without it.
+
+**Tests.** `TestTheHubReplacesACheapSpliceThatHoldsUpPayments`, `TestASleepingPayeeIsWokenForThatReplacement` and `TestPaymentsGoRoundACheapSpliceThatCannotBeReplaced`.
+
+**Cost.** The hub pays for about 170 vB of a splice that is not its own, once a payment has bought room behind it. A push whose own settlement is signed cannot be moved, and depends on the hub's bumps.

@@ -61,8 +61,19 @@ func (p *parser) spliced(ctx context.Context, value string) ln.ShortID {
 func (s *service) SpliceIn(ctx context.Context, r *pb.SpliceInRequest) (*pb.SpliceInResponse, error) {
 	p := s.parser()
 	p.key(r.IdempotencyKey)
-	splice, err := ask(ctx, p, s.node.RequestSplice, p.splice(ctx, r), spliceView)
-	return &pb.SpliceInResponse{Splice: splice}, err
+	splice, warning, err := s.requestSplice(ctx, p, p.splice(ctx, r))
+	return &pb.SpliceInResponse{Splice: splice, Warning: warning}, err
+}
+
+func (s *service) requestSplice(ctx context.Context, p *parser, r *op.RequestSplice) (_ *pb.Splice, warning string, _ error) {
+	if p.err == nil && r.FeeRate != 0 && r.Mode == op.SpliceAuto {
+		// The request itself gives any refusal.
+		if quote, err := s.node.QuoteSplice(ctx, r); err == nil && quote.InSettlement {
+			warning = "the feerate does not apply, since the hub sets that of a settlement; to choose it, cancel the splice and use the mode now"
+		}
+	}
+	splice, err := ask(ctx, p, s.node.RequestSplice, r, spliceView)
+	return splice, warning, err
 }
 
 func (s *service) spliceOut(ctx context.Context, p *parser, r *pb.SpliceOutRequest) *op.RequestSplice {
@@ -80,8 +91,8 @@ func (s *service) spliceOut(ctx context.Context, p *parser, r *pb.SpliceOutReque
 func (s *service) SpliceOut(ctx context.Context, r *pb.SpliceOutRequest) (*pb.SpliceOutResponse, error) {
 	p := s.parser()
 	p.key(r.IdempotencyKey)
-	splice, err := ask(ctx, p, s.node.RequestSplice, s.spliceOut(ctx, p, r), spliceView)
-	return &pb.SpliceOutResponse{Splice: splice}, err
+	splice, warning, err := s.requestSplice(ctx, p, s.spliceOut(ctx, p, r))
+	return &pb.SpliceOutResponse{Splice: splice, Warning: warning}, err
 }
 
 func (s *service) BuyInbound(ctx context.Context, r *pb.BuyInboundRequest) (*pb.BuyInboundResponse, error) {

@@ -134,7 +134,7 @@ func candidateView(c *op.Candidate) *pb.Candidate {
 		FundingOutpoint: c.Funding.String(), CapacitySat: int64(c.Capacity),
 		LocalChangeSat: int64(c.LocalDelta), RemoteChangeSat: int64(c.RemoteDelta), SettlementId: c.Settlement,
 		Signed: c.Signed, Confirmations: int32(c.Confirmations),
-		LockSent: c.LockSent, LockReceived: c.LockReceived, Dead: c.Dead,
+		LockSent: c.LockSent, LockReceived: c.LockReceived, Dead: c.Dead, Abandoned: c.Abandoned,
 	}
 }
 

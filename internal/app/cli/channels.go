@@ -166,6 +166,8 @@ func candidateState(c *pb.Candidate) string {
 	switch {
 	case c.Dead:
 		return "dead"
+	case c.Abandoned:
+		return "abandoned"
 	case c.LockSent || c.LockReceived:
 		return "locking"
 	case c.Signed:

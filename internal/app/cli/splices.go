@@ -186,4 +186,7 @@ func showSplice[A interface{ GetSplice() *pb.Splice }](p *page, answer A) {
 		p.field("Transaction", s.Txid)
 	}
 	p.field("Key", s.IdempotencyKey)
+	if warns, ok := any(answer).(interface{ GetWarning() string }); ok {
+		p.field("Warning", warns.GetWarning())
+	}
 }

@@ -123,6 +123,8 @@ const (
 	JoinedPushes Feature = 10
 	// PricedPurchases stores that a queued purchase of capacity met the hub's terms when it came.
 	PricedPurchases Feature = 10
+	// AbandonedCandidates is op.Candidate.Abandoned.
+	AbandonedCandidates Feature = 10
 )
 
 // Offers and onion messages.

@@ -240,6 +240,8 @@ type Candidate struct {
 	LockSent      bool `cbor:"8,keyasint"`
 	LockReceived  bool `cbor:"9,keyasint"`
 	Dead          bool `cbor:"10,keyasint"`
+	// Abandoned says that we will never sign it, or are spending its coins elsewhere.
+	Abandoned bool `cbor:"11,keyasint,omitzero"`
 }
 
 // ReadCommitments rebuilds a channel from its stored records and answers with Commitments. It is for

@@ -46,14 +46,15 @@ func (s *shard) call(call *group.Call) {
 		call.Reply(s.timeline(r))
 	case *op.Close:
 		s.onChannel(call, r.Channel, func(e *entry) (any, *op.Error) {
+			arriving := s.buyer.AwaitedIn(e.Alias) + e.Splicer.UnsignedPushes().Msat()
 			switch promised := e.Opening.PromisedFor(); {
 			case r.Force:
 				err := e.ForceClose(r.AcceptRisk)
 				return e.View(), err
 			case promised > 0 && !e.Closing.Wanted:
 				return nil, op.Errorf(op.Conflict, "the peer has bought this channel or holds the payment that buys it, and was promised it for %d more blocks", promised)
-			case s.buyer.AwaitedIn(e.Alias) > 0 && !e.Closing.Wanted: // The hub would pay each by a new channel.
-				return nil, op.Errorf(op.Unavailable, "payments of %d msat wait to be spliced into this channel; close it once they are paid", s.buyer.AwaitedIn(e.Alias))
+			case arriving > 0 && !e.Closing.Wanted: // The hub would pay each by a new channel.
+				return nil, op.Errorf(op.Unavailable, "payments of %d msat wait to be spliced into this channel; close it once they are paid", arriving)
 			default:
 				if err := e.CloseTo(r.Script); err != nil {
 					return nil, err

@@ -206,7 +206,7 @@ func (s *parking) awaitRoom(e *entry, o htlc.Outgoing) bool {
 // hold keeps a payment for a peer that is asleep and raises a wake, if it may. A payer that retried
 // instead would cost us a whole round of commitments each time.
 func (s *parking) hold(e *entry, o htlc.Outgoing) bool {
-	if e.Status() != op.ChannelOpen || !e.Online() && (s.HoldFor <= 0 || !s.Coordinator && !htlc.IsForward(o.Origin)) || s.hasWaited(e.remote, o) {
+	if e.Status() != op.ChannelOpen || !e.Online() && s.HoldFor <= 0 || !s.Coordinator && !htlc.IsForward(o.Origin) || s.hasWaited(e.remote, o) {
 		return false
 	}
 	if s.Named.Routes(e.Peer) { // It cannot be woken, and the payer may have another route.

@@ -220,12 +220,14 @@ func TestASpliceThatCannotConfirmIsNotPending(t *testing.T) {
 		w, alice := halfSignedSpliceIn(t, rig.Options{Features: features})
 		w.Mine(36)
 		rig.Equal(w, "pending", alice.View().Pending, 300_000)
+		rig.Equal(w, "abandoned", alice.View().Candidates[0].Abandoned, false)
 		if features == nil {
 			rig.Ask[op.Splice](alice.Node, &op.CancelSplice{Channel: alice.Alias})
 		} else {
 			rig.Equal(w, "the cancel", cancelling(w, alice), op.NoAnswer)
 		}
 		rig.Equal(w, "pending after a cancel", alice.View().Pending, 0)
+		rig.Equal(w, "abandoned after a cancel", alice.View().Candidates[0].Abandoned, true)
 	}
 
 	w, alice, bob := standardPair(t)

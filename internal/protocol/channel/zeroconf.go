@@ -151,8 +151,12 @@ func (c *Channel) claimed(h *commitments.HTLC, preimage *ln.Preimage) {
 // followZeroConf takes in a block, after the funding has been looked for in it.
 func (o *opening) followZeroConf() {
 	c := o.c
-	if c.env.Final(o.Height) {
+	if c.env.Final(o.Height) && !o.ZeroConf.Deep {
 		o.ZeroConf.Deep = true
+		// We hear of no standard splice until it begins, and none could until now.
+		if c.env.Coordinator && c.isOpen() && !c.Online() && c.Settles && c.commits.Paid().Theirs > 0 {
+			c.raise(&events.Wake{Reason: op.WakeSplice})
+		}
 	}
 	const reason = "the channel was never paid for"
 	switch age := chain.Depth(o.Height, c.env.Height); {

@@ -3695,8 +3695,10 @@ func (x *SpliceInRequest) GetHistory() string {
 }
 
 type SpliceInResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Splice        *Splice                `protobuf:"bytes,1,opt,name=splice,proto3" json:"splice,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Splice *Splice                `protobuf:"bytes,1,opt,name=splice,proto3" json:"splice,omitempty"`
+	// Set if the request names a feerate that does not apply, because it goes into a settlement. A repeat has none.
+	Warning       string `protobuf:"bytes,2,opt,name=warning,proto3" json:"warning,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3736,6 +3738,13 @@ func (x *SpliceInResponse) GetSplice() *Splice {
 		return x.Splice
 	}
 	return nil
+}
+
+func (x *SpliceInResponse) GetWarning() string {
+	if x != nil {
+		return x.Warning
+	}
+	return ""
 }
 
 type SpliceOutRequest struct {
@@ -3879,8 +3888,10 @@ func (x *SpliceOutRequest) GetDescription() string {
 }
 
 type SpliceOutResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Splice        *Splice                `protobuf:"bytes,1,opt,name=splice,proto3" json:"splice,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Splice *Splice                `protobuf:"bytes,1,opt,name=splice,proto3" json:"splice,omitempty"`
+	// Set if the request names a feerate that does not apply, because it goes into a settlement. A repeat has none.
+	Warning       string `protobuf:"bytes,2,opt,name=warning,proto3" json:"warning,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3920,6 +3931,13 @@ func (x *SpliceOutResponse) GetSplice() *Splice {
 		return x.Splice
 	}
 	return nil
+}
+
+func (x *SpliceOutResponse) GetWarning() string {
+	if x != nil {
+		return x.Warning
+	}
+	return ""
 }
 
 type CancelSpliceRequest struct {
@@ -5796,9 +5814,10 @@ const file_spliced_v1_service_proto_rawDesc = "" +
 	"\rattempt_token\x18\a \x01(\tR\fattemptToken\x12\x10\n" +
 	"\x03all\x18\b \x01(\bR\x03all\x12\x1b\n" +
 	"\tkey_owner\x18\x14 \x01(\tR\bkeyOwner\x12\x18\n" +
-	"\ahistory\x18\x15 \x01(\tR\ahistory\">\n" +
+	"\ahistory\x18\x15 \x01(\tR\ahistory\"X\n" +
 	"\x10SpliceInResponse\x12*\n" +
-	"\x06splice\x18\x01 \x01(\v2\x12.spliced.v1.SpliceR\x06splice\"\xa2\x03\n" +
+	"\x06splice\x18\x01 \x01(\v2\x12.spliced.v1.SpliceR\x06splice\x12\x18\n" +
+	"\awarning\x18\x02 \x01(\tR\awarning\"\xa2\x03\n" +
 	"\x10SpliceOutRequest\x12'\n" +
 	"\x0fidempotency_key\x18\x01 \x01(\tR\x0eidempotencyKey\x12\x18\n" +
 	"\achannel\x18\x02 \x01(\tR\achannel\x12\x1d\n" +
@@ -5812,9 +5831,10 @@ const file_spliced_v1_service_proto_rawDesc = "" +
 	"\rattempt_token\x18\t \x01(\tR\fattemptToken\x12\x1b\n" +
 	"\tkey_owner\x18\x14 \x01(\tR\bkeyOwner\x12\x18\n" +
 	"\ahistory\x18\x15 \x01(\tR\ahistory\x12 \n" +
-	"\vdescription\x18\x1e \x01(\tR\vdescription\"?\n" +
+	"\vdescription\x18\x1e \x01(\tR\vdescription\"Y\n" +
 	"\x11SpliceOutResponse\x12*\n" +
-	"\x06splice\x18\x01 \x01(\v2\x12.spliced.v1.SpliceR\x06splice\"k\n" +
+	"\x06splice\x18\x01 \x01(\v2\x12.spliced.v1.SpliceR\x06splice\x12\x18\n" +
+	"\awarning\x18\x02 \x01(\tR\awarning\"k\n" +
 	"\x13CancelSpliceRequest\x12\x18\n" +
 	"\achannel\x18\x01 \x01(\tR\achannel\x12\x1d\n" +
 	"\n" +

@@ -2053,7 +2053,9 @@ type Candidate struct {
 	LockSent      bool  `protobuf:"varint,8,opt,name=lock_sent,json=lockSent,proto3" json:"lock_sent,omitempty"`
 	LockReceived  bool  `protobuf:"varint,9,opt,name=lock_received,json=lockReceived,proto3" json:"lock_received,omitempty"`
 	// A conflicting transaction is final.
-	Dead          bool `protobuf:"varint,10,opt,name=dead,proto3" json:"dead,omitempty"`
+	Dead bool `protobuf:"varint,10,opt,name=dead,proto3" json:"dead,omitempty"`
+	// This node will never sign it, or is spending its coins elsewhere. It is listed until it is replaced, since the peer keeps it.
+	Abandoned     bool `protobuf:"varint,11,opt,name=abandoned,proto3" json:"abandoned,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2154,6 +2156,13 @@ func (x *Candidate) GetLockReceived() bool {
 func (x *Candidate) GetDead() bool {
 	if x != nil {
 		return x.Dead
+	}
+	return false
+}
+
+func (x *Candidate) GetAbandoned() bool {
+	if x != nil {
+		return x.Abandoned
 	}
 	return false
 }
@@ -3573,7 +3582,7 @@ const file_spliced_v1_types_proto_rawDesc = "" +
 	"\x06missed\x18\n" +
 	" \x01(\x05R\x06missed\x12\x1f\n" +
 	"\vinbound_sat\x18\v \x01(\x03R\n" +
-	"inboundSat\"\xe8\x02\n" +
+	"inboundSat\"\x86\x03\n" +
 	"\tCandidate\x12)\n" +
 	"\x10funding_outpoint\x18\x01 \x01(\tR\x0ffundingOutpoint\x12!\n" +
 	"\fcapacity_sat\x18\x02 \x01(\x03R\vcapacitySat\x12(\n" +
@@ -3585,7 +3594,8 @@ const file_spliced_v1_types_proto_rawDesc = "" +
 	"\tlock_sent\x18\b \x01(\bR\blockSent\x12#\n" +
 	"\rlock_received\x18\t \x01(\bR\flockReceived\x12\x12\n" +
 	"\x04dead\x18\n" +
-	" \x01(\bR\x04dead\"\xaf\x05\n" +
+	" \x01(\bR\x04dead\x12\x1c\n" +
+	"\tabandoned\x18\v \x01(\bR\tabandoned\"\xaf\x05\n" +
 	"\aInvoice\x12\x12\n" +
 	"\x04text\x18\x01 \x01(\tR\x04text\x12!\n" +
 	"\fpayment_hash\x18\x02 \x01(\tR\vpaymentHash\x121\n" +

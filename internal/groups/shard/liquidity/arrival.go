@@ -37,6 +37,8 @@ type arrival struct {
 	collectBy time.Time
 	// kept is the most that the wallet has been asked to keep.
 	kept ln.Sat
+	// free says that the push is the whole payment.
+	free bool
 	// answer waits for the order's next review.
 	answer *lnwire.ArrivalAnswer
 }
@@ -143,10 +145,15 @@ func (s *Seller) offerOf(o *order, f *firstPayment) lnwire.ArrivalOffer {
 // prepareOffer asks the wallet first, so that we take no preimage for a payment that we could not deliver.
 func (s *Seller) prepareOffer(o *order, f *firstPayment, e *channel.Channel) {
 	a := &arrival{channel: e.Alias, offer: s.offerOf(o, f)}
-	o.arrival = a
+	s.offering = slices.DeleteFunc(s.offering, func(other *order) bool { return other.arrival == nil })
+	o.arrival, s.offering = a, append(s.offering, o)
 	m := &a.offer
 	m.Via = e.ID
-	m.Added = s.toAdd(e, f)
+	a.free = s.ridesFree(o, f, e)
+	if a.free {
+		m.Push = f.amount.Sat()
+	}
+	m.Added = s.toAdd(e, f, m.Push)
 	member := f.members()
 	for _, p := range o.Parts {
 		if member(&p) {
@@ -157,9 +164,9 @@ func (s *Seller) prepareOffer(o *order, f *firstPayment, e *channel.Channel) {
 }
 
 // toAdd is a payment's push, with the spare room that its channel would lack once the earlier pushes have locked.
-func (s *Seller) toAdd(e *channel.Channel, f *firstPayment) ln.Sat {
+func (s *Seller) toAdd(e *channel.Channel, f *firstPayment, push ln.Sat) ln.Sat {
 	capacity, room := e.Funding.Capacity+e.Splicer.Pushing(), e.SoonSpendable().Sat()+e.Splicer.ToppingUp()
-	return s.withinLargest(capacity+f.push()+max(0, f.spare-room)) - capacity
+	return s.withinLargest(capacity+push+max(0, f.spare-room)) - capacity
 }
 
 // checkFunds has the money kept only once the payee has accepted, since a payment that is refused costs a stranger nothing.
@@ -232,11 +239,13 @@ func (s *Seller) collect(o *order, f *firstPayment) {
 		s.htlcSwitch.Resolved(&p, htlc.Outcome{Preimage: a.answer.Preimage})
 	}
 	e := s.shard.Use(a.channel)
-	added := max(m.Push, min(m.Added, s.toAdd(e, f))) // An offer that was made beside this one may have brought the spare room.
+	added := max(m.Push, min(m.Added, s.toAdd(e, f, m.Push))) // An offer that was made beside this one may have brought the spare room.
 	feeLimit := max(op.DefaultChainFeeLimit(added), pushFeeFactor*f.openingFee.Sat())
 	e.Splicer.Push(lnwire.Push{Hash: m.Hash, Amount: m.Push}, added, feeLimit)
 	s.feed.Post(ledger.Owed(now, a.channel, m.Hash, m.Push.Msat()))
-	s.feed.Post(ledger.FeeKept(now, a.channel, m.Hash, f.amount-m.Push.Msat()))
+	if kept := f.amount - m.Push.Msat(); kept != 0 {
+		s.feed.Post(ledger.FeeKept(now, a.channel, m.Hash, kept))
+	}
 	s.sendResult(o.Peer, m.ArrivalID, true)
 }
 

@@ -162,6 +162,8 @@ func (s *Seller) pursue(o *order, asks *int) {
 		} else if unpaid.Online() && unpaid.Status() != op.ChannelOpening {
 			s.deliver(o, f, unpaid, s.resell(unpaid, o, fee))
 		}
+	case spliced != nil && s.awaitsRide(o, f, spliced):
+		o.hinder(now)
 	case spliced != nil:
 		s.pursueArrival(o, f, spliced)
 	case s.queueIsFull(o, f):

@@ -35,6 +35,8 @@ type Seller struct {
 	standing standingBook
 	// closed says that the node is about to stop.
 	closed bool
+	// offering has the orders that have an arrival, among some that no longer do.
+	offering []*order
 }
 
 // SellerConfig is what a Seller works with.

@@ -11,6 +11,7 @@ import (
 // FollowChain acts on what blocks have shown of the candidates, and on a settlement that has gone quiet.
 func (sp *Splicer) FollowChain() (wake time.Time) {
 	sp.announceFates()
+	sp.freePushes()
 	return sp.expireSettlement()
 }
 

@@ -33,7 +33,8 @@ const maxQueuedPushes = 16
 // TakesPushes reports whether the channel could be given a push, now or once it has fewer.
 func (sp *Splicer) TakesPushes() bool {
 	is := sp.host.Condition()
-	return sp.isHub() && is.Status == op.ChannelOpen && !is.Closing && !is.Unpaid && is.Freshness != recovery.Stale
+	return sp.isHub() && is.Status == op.ChannelOpen && !is.Closing && !is.Unpaid && is.Freshness != recovery.Stale &&
+		sp.unminedFor() < overdueBlocks+pushPatience
 }
 
 // CanPush reports whether Push may be called. If the push may not queue, it must be able to begin at once.
@@ -124,6 +125,16 @@ func (sp *Splicer) Pushing() (sum ln.Sat) {
 	for r := range sp.unfinished {
 		if r.Push.Amount > 0 {
 			sum += r.Amount
+		}
+	}
+	return sum
+}
+
+// UnsignedPushes adds up those that a close would leave for new channels to pay.
+func (sp *Splicer) UnsignedPushes() (sum ln.Sat) {
+	for r := range sp.unfinished {
+		if !r.bound() {
+			sum += r.push().Amount
 		}
 	}
 	return sum

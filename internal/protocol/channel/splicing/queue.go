@@ -175,3 +175,17 @@ func (r *request) hinder(reason string) {
 		r.requeue(reason)
 	}
 }
+
+// waitsFor says what keeps a request from beginning, if that is the state of its channel.
+func (r *request) waitsFor() string {
+	switch sp := r.sp; {
+	case r != sp.Request || !r.queued() || sp.host.Condition().Status != op.ChannelOpen:
+	case sp.host.Condition().Unconfirmed:
+		return "waiting for the channel's funding to have 3 confirmations"
+	case sp.splice.candidateCount() > 0:
+		return behindEarlier
+	}
+	return ""
+}
+
+const behindEarlier = "waiting for the channel's earlier splice"

@@ -59,5 +59,8 @@ func (sp *Splicer) awaitsPeer() bool {
 		}
 		return sp.Request != nil && sp.Request.Mode == op.SpliceNow && (!sp.host.Online() || sp.session.negotiator.abortSent)
 	}
+	if !sp.host.Online() && len(sp.heldUp()) > 0 {
+		return true
+	}
 	return sp.splice.locks().Sent != (chainhash.Hash{}) || sp.part().announced(base.ByUs) || as[*standardSplice](sp).unfinished() != nil && !sp.host.Online()
 }

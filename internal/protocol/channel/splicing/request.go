@@ -138,10 +138,11 @@ func (r *request) describe() op.Splice {
 	v := r.Splice
 	v.Status = op.SpliceQueued
 	if r.batched() {
-		v.Reason = r.sp.Request.Reason
+		v.Reason = cmp.Or(r.sp.Request.Reason, r.sp.Request.waitsFor())
 	} else if r.isPayout() && !r.sp.Request.isPayout() || slices.Contains(r.sp.Pushes, r) {
-		v.Reason = "waiting for the channel's earlier splice"
+		v.Reason = behindEarlier
 	}
+	v.Reason = cmp.Or(v.Reason, r.waitsFor())
 	if r.sp.splice.holds(r.ID) {
 		v.Status = op.SpliceNegotiating
 	}

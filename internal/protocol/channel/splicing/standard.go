@@ -26,6 +26,8 @@ type standardSplice struct {
 	// negotiation is that of the first candidate or of a replacement, until we sign it.
 	negotiation *negotiation
 	bump        *bump
+	// hastenedAt is the height of the last bump for a push that waits.
+	hastenedAt int32
 	// Given outlasts the candidates that are dropped.
 	Given givenCommitments
 	// Spare is a transaction that the peer may have stored. It is no candidate: see spare.go.

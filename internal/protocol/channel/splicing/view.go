@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"harborlane.example/spliced/internal/base/format"
 	"harborlane.example/spliced/internal/base/ln"
 	"harborlane.example/spliced/internal/chain"
 	"harborlane.example/spliced/internal/contract/op"
@@ -185,6 +186,7 @@ func (sp *Splicer) Describe(v *op.Channel) {
 		v.Candidates = append(v.Candidates, op.Candidate{
 			Funding: k.OutPoint, Capacity: k.Capacity, LocalDelta: k.Stake.LocalDelta, RemoteDelta: k.Stake.RemoteDelta,
 			Settlement: roll, Signed: is.signed, Dead: dead, LockSent: locks.Sent == id, LockReceived: locks.Got == id,
+			Abandoned:     (is.forsaken || sp.recalled(k)) && k.fate(sp.node).ConfirmedAt == 0 && format.Has(format.AbandonedCandidates),
 			Confirmations: chain.Depth(sp.node.Txs.Fate(id).ConfirmedAt, sp.node.Height),
 		})
 	}
