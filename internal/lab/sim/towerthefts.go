@@ -62,6 +62,11 @@ func (w *world) bury(ends []*end, blocks int) {
 
 // publishOldCommitments has any revoked commitment of each channel mined, on any funding.
 func (w *world) publishOldCommitments(phones []*node) {
+	// If a splice was the last thing in the storm, no revoked commitment could be mined.
+	for _, p := range w.offerHeldPayments(phones) {
+		p.settle()
+	}
+	w.sleep(20 * time.Second)
 	robbed := w.guardedEnds(phones...)
 	w.endRuns(phones)
 	robbed = where(robbed, func(e *end) bool { return e.publishBefore(e.other().stored.Channel.RemoteNumber) })

@@ -350,7 +350,11 @@ func (e *end) close(force bool) {
 		e.forcing, e.ordered = true, true
 	}
 	e.closing = true
-	e.node.call(e.shard(), &op.Close{Channel: e.alias, Force: force, AcceptRisk: force && e.node.moved()}, nil)
+	e.node.call(e.shard(), &op.Close{Channel: e.alias, Force: force, AcceptRisk: force && e.node.moved()}, func(answer any) {
+		if refusal, ok := answer.(*op.Error); ok && !force && refusal.Code == op.Unavailable { // Payments wait to be spliced in.
+			e.node.after(time.Second, func() { e.close(false) })
+		}
+	})
 }
 
 func (w *world) paced(d time.Duration) time.Duration { return time.Duration(w.pace * int64(d)) }
