@@ -49,12 +49,25 @@ A disowned splice with coins of ours is a spare too: our `tx_complete` may then 
 | Keep the candidate for 30 s | Saves only a channel that is paid over in that time |
 | Provoke a commitment with `update_fee` | Only the opener may send one |
 
-**Cost.** Core Lightning still fails the channel if it has the transaction and we have joined it with a splice-out, or if it was a bump and another bump comes before any payment. Both are from its source, and were not run.
+**Cost.** Core Lightning still fails the channel if it has the transaction and we have joined it with a splice-out, or if it was a bump and another bump comes before any payment. The second is from its source, and was not run.
 If it has the transaction and we close before any payment, it never answers our `shutdown`. A tester found that this had no alarm, since each hang-up for it was forgotten after 10 s. The second one in a row now raises an alarm, and only a force-close ends that channel.
 
 **Tests.** `channel/provisional_test.go` has a cut, a restart and a late peer. `TestCLNTheirSpliceIsCut` and `TestCLNBumpOutlastsItsPause` run with both releases.
 
+## A refusal that came too late
+
+A transaction that could hold up a close is now refused in place of our last `tx_complete` (`refuseEarly`), while the peer can still take an abort. A fee that is too low cannot be refused that early, because the peer may yet add a coin.
+`TestCoreLightningsSpliceIsRefusedBeforeItCanBeComplete` shows it. It was not run against Core Lightning itself.
+
+## A joined splice-out (roll-21), still open
+
+Found by the model that reviewed the known issues. With 26.12, a cut at the last `tx_complete` of a splice-in that our splice-out had joined does fail the channel, since a transaction that lowers our balance can be no spare.
+
+Leaving a new splice-out out of its splice-ins was built, and saved that channel. But a peer does not say which program it is, so `join` would then work with no other implementation's splice-in, and `TestBothSidesContribute` failed. That was taken out.
+The fix left to try is a spare that may lower our balance, and is left out of any commitment that does not fit it.
+
 ## What is left
 
-Release 26.12 still fails the channel if we refuse its completed transaction: for its fee, because it could hold up a close, for a slow chain server, or for a cancel or a close in that moment. This is from its source, and was not run.
+Release 26.12 still fails the channel if we refuse its completed transaction: for its fee, for a slow chain server, or for a cancel or a close in that moment. This is from its source, and was not run.
 A splice-out that it has stored leaves no other way than to sign it. A refused splice-in could be kept as an aborted candidate, but would then count against the channel's payments in flight for as long as it is kept.
+The expected failures are in `channel/open_bugs_provisional_test.go`.

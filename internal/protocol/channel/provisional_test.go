@@ -213,3 +213,16 @@ func TestABumpIsAnsweredWhenThePeerGivesUpItsSplice(t *testing.T) {
 	w.Run()
 	rig.Equal(w, "the code", rig.Answer[op.Error](w, bump).Code, op.Conflict)
 }
+
+func TestCoreLightningsSpliceIsRefusedBeforeItCanBeComplete(t *testing.T) {
+	t.Parallel()
+	w, ours := withForeign(t, likeCLN, true, market, 500_000)
+	ours.Far.Hold(ours, large)
+	w.Run()
+	ours.SetFeeRate(400 * market)
+	ours.Far.Request(300_000, op.SpliceNow)
+	w.Run()
+	w.Must(strings.Contains(string(rig.Last[*lnwire.TxAbort](ours.Out).Data), "hold up a close"), "we have refused")
+	additions := len(rig.Sent[*lnwire.TxAddInput](ours.Far.Out)) + len(rig.Sent[*lnwire.TxAddOutput](ours.Far.Out))
+	w.Must(len(rig.Sent[*lnwire.TxComplete](ours.Out)) < additions, "its last addition has had no tx_complete for an answer")
+}

@@ -1,6 +1,8 @@
 package splicing
 
 import (
+	"errors"
+
 	"harborlane.example/spliced/internal/bolt/lnwire"
 	"harborlane.example/spliced/internal/protocol/channel/commitments"
 )
@@ -21,6 +23,17 @@ func (s *standardSplice) provisional() *standardCandidate {
 // bindsPeer reports whether the peer will be unable to drop the transaction once it is complete.
 func (n *negotiation) bindsPeer() bool {
 	return !n.initiator && n.sp.terms.Profile().Has(commitments.CannotAbortOwnSplice)
+}
+
+// refuseEarly gives the reasons for which we would abort k once it is complete, while the peer can still take an abort.
+func (s *standardSplice) refuseEarly(n *negotiation, k *standardCandidate) error {
+	if n.tooLate(signingTurns + 1) {
+		return errTooLate
+	}
+	if err := s.checkAsParent(k); errors.Is(err, errHoldsUpClose) {
+		return err
+	}
+	return nil
 }
 
 // newProvisional returns the transaction so far if it needs storing and we would accept it as complete, and otherwise nil.

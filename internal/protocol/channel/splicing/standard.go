@@ -158,8 +158,10 @@ func (n *negotiation) tooLate(turns int) bool {
 func (s *standardSplice) answerTurn(n *negotiation) error {
 	n.turns++
 	provisional := s.newProvisional(n)
-	if provisional != nil && n.tooLate(signingTurns+1) {
-		return errTooLate // the peer can still take an abort
+	if provisional != nil {
+		if err := s.refuseEarly(n, provisional); err != nil {
+			return err
+		}
 	}
 	n.takeTurn()
 	if n.builder.Done() {
