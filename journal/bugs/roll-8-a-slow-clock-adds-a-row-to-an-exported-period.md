@@ -12,4 +12,6 @@ Found by the model that replayed the known bugs.
 
 **Cost.** After a clock that was up to two hours fast, rows are dated late for up to four hours.
 
-**What is left.** An export stores nothing. So a period that ends after the group's last row or event can still gain one, as can any period if the clock steps back while the node runs.
+**The rest.** An export stored nothing, so a period that ended after the group's last row could still gain one, as could any if the clock stepped back while the node ran.
+Each group now stores the date of an export, at most once an hour, and floors its dates by that hour (`Feed.Exported`). Flooring a running node by its last row would also have dated rows late after every fast clock, and on nodes that export nothing.
+See `TestASlowClockAddsNoRowToAnHourThatHasBeenExported`.

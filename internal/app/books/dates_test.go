@@ -105,3 +105,33 @@ func TestAClockThatIsAnHourSlowDatesNothingBeforeAnEarlierRow(t *testing.T) {
 		require.False(t, e.Kind == ledger.Payment && e.At.Before(first), "%+v", e)
 	}
 }
+
+func TestASlowClockAddsNoRowToAnHourThatHasBeenExported(t *testing.T) {
+	for name, slow := range map[string]func(*harbor, *rig.End){
+		"while it runs": func(h *harbor, _ *rig.End) { h.Sim.Skip(-70 * time.Minute) },
+		"at a restart": func(h *harbor, e *rig.End) {
+			h.Sim.Skip(-70 * time.Minute)
+			e.Crash()
+		},
+		"after a restart": func(h *harbor, e *rig.End) {
+			e.Crash()
+			h.Advance(time.Second)
+			h.Sim.Skip(-70 * time.Minute)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			h := newHarbor(t, 2)
+			alice, bob := h.phones[0], h.phones[1]
+			h.mine(1)
+			h.Advance(80 * time.Minute)
+			before, end := len(h.export(alice.Node).entries), h.Now().Truncate(time.Hour)
+			slow(h, alice)
+			h.Heal()
+			alice.Pay(bob, 6000).Succeeds()
+			h.Fund([]*rig.Node{alice.Node}, rig.Coin)
+			entries := h.export(alice.Node).entries
+			require.Len(t, entries, before+2)
+			require.Len(t, slices.DeleteFunc(entries, func(e ledger.Entry) bool { return !e.At.Before(end) }), before)
+		})
+	}
+}

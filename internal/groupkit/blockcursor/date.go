@@ -23,7 +23,7 @@ type dateFloor struct {
 	at time.Time
 	// ticked is the clock's reading when at last ran on.
 	ticked time.Time
-	// stored follows the latest date that an earlier run stored, which a fast clock may have given. So it counts only if
+	// stored follows the latest date that an earlier run stored or an export was given, which a fast clock may have given. So it counts only if
 	// it is within blockDrift of the newest block, and runs on at half speed, which lets a right clock overtake it.
 	stored time.Time
 }
@@ -72,9 +72,14 @@ type datedEnv struct {
 
 func (e datedEnv) Now() time.Time { return group.Later(e.Env.Now(), e.floor.date()) }
 
-// Recall takes the latest date that the group has stored, when it starts.
+// Recall takes the latest date that the group has stored, when it starts, and the date of each export.
+// If the clock has passed that, only its hour must hold, since that is where an exported period ends.
 func (e datedEnv) Recall(latest time.Time) {
-	if now := e.Env.Now(); latest.After(now) {
+	now := e.Env.Now()
+	if !latest.After(now) {
+		latest = latest.Truncate(time.Hour)
+	}
+	if latest.After(e.floor.stored) {
 		e.floor.stored, e.floor.ticked = latest, now
 	}
 }

@@ -30,9 +30,24 @@ func (f *Feed) loadLatest() {
 	if f.next > f.oldest() {
 		f.latest = later(f.latest, codec.Stored[op.Event](f.env.Get(eventKey(f.next-1))).At)
 	}
+	f.floorDates()
+}
+
+func (f *Feed) floorDates() {
 	if dated, ok := f.env.(interface{ Recall(latest time.Time) }); ok { // See blockcursor.Reader.Dated.
 		dated.Recall(f.latest)
 	}
+}
+
+// Exported keeps later rows out of the hours that are over, should the clock go back. It writes at most once an hour.
+func (f *Feed) Exported() {
+	if f == nil {
+		return
+	}
+	if f.latest.Before(f.env.Now().Truncate(time.Hour)) {
+		f.noteDate(false)
+	}
+	f.floorDates()
 }
 
 // noteDate goes with each row or event that is written. logged says that an event of this date is.

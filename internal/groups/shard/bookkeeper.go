@@ -81,6 +81,9 @@ func (s *bookkeeper) incoming(alias ln.ShortID, id uint64) ln.Msat {
 
 func (s *bookkeeper) answer() (wake time.Time) {
 	for _, call := range s.snapshots {
+		if !call.Request.(*op.GetBooks).AsStored {
+			s.feed.Exported()
+		}
 		call.Reply(s.snapshot())
 	}
 	s.snapshots = nil
