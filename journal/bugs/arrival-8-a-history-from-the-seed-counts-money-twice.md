@@ -10,4 +10,7 @@ Found by the model that tested a wallet's life.
 
 **Test.** `TestAHistoryFromTheSeedHasItsSplices`.
 
-**Cost.** A wallet that 0.6.0 restored adds up, but still calls such a splice-out a close. A cooperative close that pays the peer at a script, and that only a lost state knew of, is called a splice-out.
+**A close that passed for a splice.** A cooperative close that paid the peer at a script, and that only a lost state knew of, was called a splice-out. Its input has the final sequence, which no splice may have, and that now tells them apart.
+See `TestAHistoryFromTheSeedCallsNoCooperativeCloseASpliceOut`.
+
+**What is left.** A wallet that 0.6.0 restored adds up, but still calls such a splice-out a close. Its row has nothing of the transaction's other outputs, so only reading those blocks again could rename it. Another restore from the seed does that.

@@ -10,4 +10,6 @@ Found by the model that tested the tower.
 
 **Test.** `TestAGiftToAChangeAddressIsADeposit`.
 
-**Cost.** It still raises no `deposit` event.
+**The event.** It raised no `deposit` event, since only receiving addresses did. A coin at a change address now does too, if its transaction spends neither a coin of ours nor a channel's output (`wallet/history.go`). The same test shows that.
+
+**Cost.** None.

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"bytes"
 	"context"
 	"slices"
 	"testing"
@@ -11,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"harborlane.example/spliced/internal/app/timeline"
+	"harborlane.example/spliced/internal/base/codec"
 	"harborlane.example/spliced/internal/base/ln"
 	"harborlane.example/spliced/internal/bolt/bolt3"
 	"harborlane.example/spliced/internal/bolt/lnwire"
@@ -120,6 +122,15 @@ func TestAGiftToAChangeAddressIsADeposit(t *testing.T) {
 		change := record.Tx.TxOut[slices.IndexFunc(record.Tx.TxOut, func(out *wire.TxOut) bool { return out.Value != 40_000 })]
 		rig.Ask[op.Withdrawn](h.hub, &op.Withdraw{Key: "gift", Script: change.PkScript, Amount: 55_020})
 		require.EqualValues(t, 55_020_000, h.finish(4, timeline.Deposit).Change)
+		var announced []ln.Sat
+		for _, e := range h.phone.Control().Ask(&op.ReadEvents{From: 1}).(*op.Events).Events {
+			event, err := codec.Unpack(e.Body)
+			require.NoError(t, err)
+			if d, ok := event.(*op.Deposit); ok && bytes.Equal(d.Script, change.PkScript) {
+				announced = append(announced, d.Amount)
+			}
+		}
+		require.Equal(t, []ln.Sat{55_020}, announced, "the gift raises an event, and the change does not")
 	})
 }
 
@@ -138,6 +149,19 @@ func TestAHistoryFromTheSeedHasItsSplices(t *testing.T) {
 		require.Greater(t, h.finish(10, timeline.SpliceIn).Amount, ln.Msat(280_000_000))
 		require.EqualValues(t, 100_000_000, h.finish(0, timeline.SpliceOut).Change)
 		require.Equal(t, 1, h.count(timeline.Close))
+	})
+}
+
+func TestAHistoryFromTheSeedCallsNoCooperativeCloseASpliceOut(t *testing.T) {
+	onHandset(t, func(h *handset) {
+		cold := append([]byte{0, 32}, make([]byte, 32)...)
+		h.hub.Call(&op.Close{Channel: h.phone.Far.Alias, Script: cold})
+		h.Advance(time.Minute)
+		h.Mine(6)
+		h.phone.RestoreSeed(1)
+		h.Advance(2 * time.Minute)
+		h.finish(6, timeline.Close)
+		require.Zero(h.t, h.count(timeline.SpliceOut))
 	})
 }
 

@@ -160,13 +160,17 @@ func (w *Wallet) spend(b *chain.Block) (spent []*coin) {
 
 // ripen counts a coin's becoming final as a change, so that no restart makes it young again.
 func (w *Wallet) ripen() (changed bool) {
+	gifts := map[int32]map[chainhash.Hash]bool{}
 	w.young = slices.DeleteFunc(w.young, func(c *coin) bool {
 		if chain.Depth(c.Height, w.state.Height) < chain.FinalDepth {
 			return c.Height == 0
 		}
 		branch := w.branch(c.Path.Change)
 		branch.Used = max(branch.Used, c.Path.Index+1)
-		if !c.Path.Change && !c.Announced {
+		if c.Path.Change && gifts[c.Height] == nil {
+			gifts[c.Height] = w.giftsAt(c.Height)
+		}
+		if (!c.Path.Change || gifts[c.Height][c.OutPoint.Hash]) && !c.Announced {
 			c.Announced = true
 			w.saveCoin(c)
 			w.Feed.Add(&op.Deposit{OutPoint: c.OutPoint, Script: bolt3.KeyOutput(c.Key), Amount: c.Amount, Height: c.Height})

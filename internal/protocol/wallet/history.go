@@ -78,6 +78,18 @@ func (w *Wallet) rowsAbove(height int32) (rows []*op.WalletTx) {
 	return rows
 }
 
+// giftsAt tells which of the wallet's transactions in a block neither spend a coin of ours nor come from a channel.
+func (w *Wallet) giftsAt(height int32) map[chainhash.Hash]bool {
+	gifts := map[chainhash.Hash]bool{}
+	if w.Feed != nil {
+		for stored := range w.Feed.Between(&op.WalletTx{Height: height}, &op.WalletTx{Height: height, Index: math.MaxInt32}) {
+			row := codec.Stored[op.WalletTx](stored)
+			gifts[row.TxID] = row.Spent == 0 && row.Order == nil && !row.Swept && !row.Spliced
+		}
+	}
+	return gifts
+}
+
 // describe is given the wallet's outputs that no block has yet, and adds the transaction's to them.
 func (w *Wallet) describe(id chainhash.Hash, tx *wire.MsgTx, unmined map[wire.OutPoint]ln.Sat) *op.WalletTx {
 	row := &op.WalletTx{TxID: id}
@@ -116,14 +128,15 @@ func (w *Wallet) describe(id chainhash.Hash, tx *wire.MsgTx, unmined map[wire.Ou
 		row.Fee = fee
 	}
 	row.Swept = fromScript && row.Change
-	row.Spliced = format.Has(format.WalletSplices) && slices.ContainsFunc(tx.TxIn, spendsFunding) &&
+	row.Spliced = format.Has(format.WalletSplices) && slices.ContainsFunc(tx.TxIn, splicesFunding) &&
 		slices.ContainsFunc(tx.TxOut, func(out *wire.TxOut) bool { return txscript.IsPayToWitnessScriptHash(out.PkScript) })
 	return row
 }
 
-// spendsFunding knows an input by the witness of a 2-of-2: an empty item, two signatures and the script.
-func spendsFunding(in *wire.TxIn) bool {
-	return len(in.Witness) == 4 && bytes.HasSuffix(in.Witness[3], []byte{txscript.OP_2, txscript.OP_CHECKMULTISIG})
+// splicesFunding knows an input by the witness of a 2-of-2: an empty item, two signatures and the script. That of a cooperative
+// close has the final sequence, which BOLT 2 forbids in a splice.
+func splicesFunding(in *wire.TxIn) bool {
+	return in.Sequence != wire.MaxTxInSequenceNum && len(in.Witness) == 4 && bytes.HasSuffix(in.Witness[3], []byte{txscript.OP_2, txscript.OP_CHECKMULTISIG})
 }
 
 // books refuses while a replay or a restore has left rows out. The coins lack the same transactions, so no difference would show it.
@@ -133,6 +146,7 @@ func (w *Wallet) books() (*op.WalletBooks, *op.Error) {
 	if replaying || w.state.Receive.LostFrom != nil && books.Tip-books.Height >= chain.FinalDepth {
 		return nil, op.ErrWalletRereads
 	}
+	w.Feed.Exported()
 	for _, c := range w.coins {
 		if c.unspent() {
 			books.Held += c.Amount
