@@ -28,6 +28,11 @@ To keep all in those four weeks left a restored hub open to the same flood. The 
 So the room is then 25,000 outputs, about 550 MB for 48 shards, and four more for each of the node's channels. What goes first is not the oldest, but the commitment with the least money for each output.
 To push out a close of two outputs and 100,000 sat, a stranger must tie up about 9 bitcoins in a block's worth of outputs. Once anything has been dropped, the hub reads the blocks again for each lost channel that it hears of, so it misses that close only if its server has pruned them.
 
+## After a restore from the seed
+
+The larger room lasts for good, and grows with the lost channels that the node hears of, since it does not know its size. It covers only the blocks after those that the restore had to search.
+The node's own closes may be in any of the earlier ones. To drop one there would mean reading years of blocks again for each peer that returns, while nothing is claimed.
+
 ## What is left
 
-The bound is off for good after a restore from the seed, where any peer that connects may be owed a look-up by its own key.
+A flood from before such a restore stays. A close that pays the key of a channel from before the pool has only its worth to protect it, since that peer's connection begins no new search.

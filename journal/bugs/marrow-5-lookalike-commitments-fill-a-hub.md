@@ -12,8 +12,10 @@ With the script that found it, the hub has 104 MB after its restart. While such 
 
 At first nothing was dropped for 4,032 blocks after a sign of a restore. That time now has [a larger bound](../bounding-strays.md#after-a-restore).
 
-**What is left.** Nothing is dropped on a node that was restored from its seed (`TestOpenBugLookalikesFillAHubThatIsRestoredFromItsSeed`).
+Nothing was dropped on a node that was restored from its seed, for the rest of its life. It now has that larger bound on [the blocks since the restore](../bounding-strays.md#after-a-restore-from-the-seed).
 
-**Tests.** `TestAStrangersLookalikesDoNotFillASoundHub`, `TestALostChannelsCloseIsFoundAmongLookalikes`, `TestLookalikesNeitherFillARestoredHubNorPushOutItsOwnClose` and `TestAFullIndexDropsTheOldestThatAreNotWanted`.
+**What is left.** Such a node keeps all that were mined between its restore height and the restore (`TestOpenBugLookalikesFromBeforeARestoreFromTheSeedAllStay`).
+
+**Tests.** `TestAStrangersLookalikesDoNotFillASoundHub`, `TestALostChannelsCloseIsFoundAmongLookalikes`, `TestLookalikesNeitherFillARestoredHubNorPushOutItsOwnClose`, `TestLookalikesNeitherFillAHubFromItsSeedNorPushOutItsOwnClose` and `TestAFullIndexDropsTheOldestThatAreNotWanted`.
 
 **Cost.** After a restore that nothing showed, our own close of a lost channel is missed if it has been dropped, and is older than both the last start and 2,016 blocks when its peer returns. `wallet.restore_height` then finds it.

@@ -11,7 +11,6 @@ import (
 
 	"harborlane.example/spliced/internal/bolt/bolt3"
 	"harborlane.example/spliced/internal/contract/keyspace"
-	"harborlane.example/spliced/internal/lab/openbugs"
 	"harborlane.example/spliced/internal/lab/rig"
 )
 
@@ -117,11 +116,31 @@ func TestLookalikesNeitherFillARestoredHubNorPushOutItsOwnClose(t *testing.T) {
 	require.Len(t, recovered(w.hub), 1)
 }
 
-func TestOpenBugLookalikesFillAHubThatIsRestoredFromItsSeed(t *testing.T) {
-	w := newLoneTown(t)
-	w.hub.RestoreSeed(1)
-	for range 5 {
-		w.flood()
+func TestLookalikesNeitherFillAHubFromItsSeedNorPushOutItsOwnClose(t *testing.T) {
+	for name, minedLate := range map[string]bool{"mined before the restore": false, "mined after it": true} {
+		t.Run(name, func(t *testing.T) {
+			w := newLoneTown(t)
+			w.Advance(time.Minute)
+			w.payee.Wire.Cut()
+			w.payer.Wire.Cut()
+			if !minedLate {
+				w.forceClose(w.payee.Far)
+				w.Mine(1)
+			}
+			closing := w.payee.Far.Commitments()[0].Tx
+			w.hub.RestoreSeed(1)
+			w.Mine(1)
+			if minedLate {
+				w.force(closing)
+			}
+			for range 5 {
+				w.flood()
+			}
+			w.hub.Crash()
+			require.Less(t, mostStrays(w.hub), 30, "of 41")
+			w.payee.Wire.Connect()
+			w.Advance(time.Minute)
+			require.Len(t, recovered(w.hub), 1)
+		})
 	}
-	openbugs.Expect(t, "marrow-5", mostStrays(w.hub) < 30, "a hub keeps a bounded number of other people's commitments")
 }

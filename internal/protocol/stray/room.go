@@ -14,6 +14,8 @@ type Room struct {
 	Outputs int
 	// ByWorth has those with the least money in an output go first, and not the oldest. To push one out then ties up that much in every output of the room.
 	ByWorth bool
+	// Since is the height before which a commitment stays, and takes no room.
+	Since int32
 	// Wanted picks the commitments that stay in any case.
 	Wanted func(*Commitment) bool
 	// LeftOut hears the height of the newest one that has had to go.
@@ -26,14 +28,23 @@ func (x *Index) Fit(room *Room) bool {
 	if room == nil || len(x.byOutput) <= room.Outputs {
 		return false
 	}
-	all := x.all()
+	spared := 0
+	all := slices.DeleteFunc(x.all(), func(c *Commitment) bool {
+		if c.Height < room.Since {
+			spared += len(c.Outputs)
+		}
+		return c.Height < room.Since
+	})
+	if len(x.byOutput)-spared <= room.Outputs {
+		return false
+	}
 	slices.SortStableFunc(all, func(a, b *Commitment) int { return cmp.Compare(a.Height, b.Height) })
 	if room.ByWorth {
 		slices.SortStableFunc(all, func(a, b *Commitment) int { return cmp.Compare(a.perOutput(), b.perOutput()) })
 	}
 	var newest int32
 	for _, c := range all {
-		if len(x.byOutput) > room.Outputs*3/4 && !room.Wanted(c) {
+		if len(x.byOutput)-spared > room.Outputs*3/4 && !room.Wanted(c) {
 			x.Remove(c)
 			newest = max(newest, c.Height)
 		}

@@ -113,7 +113,10 @@ func (s *lostChannels) startSearch() {
 			}
 		}
 	}
-	if stored == nil || from < x.From || from <= x.Gaps.LeftOut {
+	if s.Birth > 0 && s.Birth != x.Gaps.Birth { // The operator has asked for another search.
+		x.Gaps.Since = 0
+	}
+	if stored == nil || from < x.From || from <= x.Gaps.LeftOut && (x.Gaps.Since == 0 || s.Birth == 0) {
 		x.From, x.Behind, x.Lasting, x.Gaps.LeftOut = min(from, cmp.Or(x.From, from)), nil, lasting, min(x.Gaps.LeftOut, from-1)
 		if from <= height {
 			x.Behind = &blockcursor.Place{Cursor: chain.Cursor{Height: from - 1}}

@@ -35,6 +35,9 @@ type gaps struct {
 	LostSince int32 `cbor:"3,keyasint,omitzero"`
 	// KeepUntil is the last block with the larger room.
 	KeepUntil int32 `cbor:"4,keyasint,omitzero"`
+	// Since is the first block after those that a restore from the seed had to search, and Birth is that restore's. Nothing earlier is dropped.
+	Since int32 `cbor:"5,keyasint,omitzero"`
+	Birth int32 `cbor:"6,keyasint,omitzero"`
 }
 
 func (g *gaps) merge(other gaps) {
@@ -42,11 +45,34 @@ func (g *gaps) merge(other gaps) {
 		g.LostSince = other.LostSince
 	}
 	g.LeftOut, g.KeepUntil = max(g.LeftOut, other.LeftOut), max(g.KeepUntil, other.KeepUntil)
+	g.Since, g.Birth = max(g.Since, other.Since), max(g.Birth, other.Birth)
 }
 
-// boundsStrays is false for a light phone, whose index has only what it has asked for, and for a node that began from its seed.
+// boundsStrays is false for a light phone, whose index has only what it has asked for.
 func (s *lostChannels) boundsStrays() bool {
-	return format.Has(format.BoundedStrays) && !chain.IsLight(s.Chain) && s.Birth == 0 && !s.search.FromSeed
+	return format.Has(format.BoundedStrays) && !chain.IsLight(s.Chain)
+}
+
+func (s *lostChannels) fromSeed() bool { return s.Birth > 0 || s.search.FromSeed }
+
+// seedRoom is for a node that began from its seed. Its own closes may be in any block before the restore, and reading
+// all those again would take days, so only the later ones are bounded. Their room stays large, and grows with the channels that it hears of.
+func (s *lostChannels) seedRoom(room *stray.Room, height int32) *stray.Room {
+	x := s.search
+	if x.Gaps.Since == 0 {
+		if x.Behind != nil || s.Shared.Tip == 0 || height < s.Shared.Tip {
+			return nil
+		}
+		x.Gaps.Since, x.Gaps.Birth = height+1, s.Birth
+		x.save(s.Env)
+	}
+	room.Outputs, room.ByWorth, room.Since = s.roomFor(len(x.leads.byHint)+len(s.Active())), true, x.Gaps.Since
+	return room
+}
+
+// roomFor takes the number of this shard's channels.
+func (s *lostChannels) roomFor(channels int) int {
+	return restoredOutputs + outputsPerClose*channels*slot.Count/max(1, s.Slots.Mine().Len())
 }
 
 // strayRoom returns the bound at a block, or nil.
@@ -63,9 +89,12 @@ func (s *lostChannels) strayRoom(height int32) *stray.Room {
 		x.Gaps.LeftOut = max(x.Gaps.LeftOut, height)
 		x.save(s.Env)
 	}}
+	if s.fromSeed() {
+		return s.seedRoom(room, height)
+	}
 	if height <= x.Gaps.KeepUntil {
 		if s.restoredRoom == 0 {
-			s.restoredRoom = restoredOutputs + outputsPerClose*len(channel.Aliases(s.Env))*slot.Count/max(1, s.Slots.Mine().Len())
+			s.restoredRoom = s.roomFor(len(channel.Aliases(s.Env)))
 		}
 		room.Outputs, room.ByWorth = s.restoredRoom, true
 	}
@@ -120,8 +149,12 @@ func (s *lostChannels) fillGaps() {
 	}
 	s.noteRestore()
 	s.keepAll()
-	if g := &x.Gaps; g.LeftOut >= g.LostSince && (x.Behind == nil || x.Behind.Height >= g.LostSince) {
-		g.LeftOut, x.Behind = g.LostSince-1, &blockcursor.Place{Cursor: chain.Cursor{Height: g.LostSince - 1}}
+	since := x.Gaps.LostSince
+	if s.fromSeed() && x.Gaps.Since != 0 {
+		since = x.Gaps.Since
+	}
+	if x.Gaps.LeftOut >= since && (x.Behind == nil || x.Behind.Height >= since) {
+		x.Gaps.LeftOut, x.Behind = since-1, &blockcursor.Place{Cursor: chain.Cursor{Height: since - 1}}
 		x.save(s.Env)
 		s.rescan()
 	}
