@@ -21,6 +21,6 @@ so `rejected` gets a margin of 26 hours, which covers any wrong time zone. See `
 So any margin only moves the line, and we had called the rest unfixable. But the caller can tell them apart. A retry that names its history is refused as it comes, and a node now knows [for how long](stale-3-a-retry-after-a-restore-pays-twice.md) keys with no history may be retries.
 For that time the final failure of such a key's invoice reads `unknown`, whatever its date. See `TestARetryWithNoHistoryIsUnknownThoughItsPayeesClockIsOverADayAhead`, which was the expected failure, and `TestAFailedInvoiceIsUnknownAfterARestoreOnlyForAKeyWithNoHistory`.
 
-**What is left** is stale-3's: a wallet that is restored from its seed alone awaits no retries, and has only the margins (`TestOpenBugAWalletFromItsSeedCallsALateInvoiceFailed`).
+**What is left** is stale-3's: an app's wallet that is restored from its seed alone awaits no retries, and has only the margins (`TestOpenBugAWalletFromItsSeedCallsALateInvoiceFailed`). A server's does await them (`TestAServerFromItsSeedCallsNoLateInvoiceFailed`), and so does a hub after an override.
 
 **Cost.** For those 30 days, each new payment of the node's own looks through its shard's active channels. A new invoice within those margins reads `unknown` where it has only failed. So does any that a key with no history pays, until `recover --retries-ended` or for 30 days.

@@ -23,4 +23,4 @@ A first version stored that time and flagged an address's invoice. It passed the
 **Cost.** In that half hour a new payment that has failed reads `unknown`.
 
 **After 0.6.0** such a key is [refused as unknown](stale-3-a-retry-after-a-restore-pays-twice.md#a-key-with-no-history-after-060) for 30 days, or until the retries are said to have ended, so it cannot read `failed`.
-`TestAKeyWithNoHistoryNeitherPaysNorFailsLongAfterARecovery` replaces the expected failure. A wallet from its seed still takes the key for a new one.
+`TestAKeyWithNoHistoryNeitherPaysNorFailsLongAfterARecovery` replaces the expected failure. So it is after an override. Only an app's wallet from its seed still takes the key for a new one (`TestOpenBugAWalletFromItsSeedCallsARetriedKeysendFailed`).

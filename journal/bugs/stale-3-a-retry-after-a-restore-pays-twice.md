@@ -95,7 +95,8 @@ At first a keysend went by its own machine's format, so one that had yet to hear
 
 **Where the rule stops, and why.**
 
-- A wallet from its seed is left out (`TestOpenBugAWalletFromItsSeedPaysARetriedAddressAgain`). That is how a user moves to a new phone, whose app has no old keys, and an app of 0.6.0 could not end the wait.
+- A wallet from its seed is left out if it runs inside an app (`TestOpenBugAWalletFromItsSeedPaysARetriedAddressAgain`). That is how a user moves to a new phone, whose app has no old keys, and an app of 0.6.0 could not end the wait.
+  At first every wallet was. But one that runs as a server has clients that outlast its disk, and an operator to end the wait, so it now has the rule (`TestAServerFromItsSeedPaysNoRetriedAddressAgain`).
 - A review that a peer's mere word has begun is left out, or any peer could stop those payments.
 - Openings are left out. The chain and the mempool already stop nearly all their repeats, and they are how a restored node gets its channels back.
 - Withdrawals were left out at first, for the same reasons. But the repeat that gets through pays twice, and a call with a history or with no key still gets the money out, as the CLI's does. So the rule now has them too (`TestAWithdrawalWithNoHistoryIsNotRepeatedThoughOnlyAMinerHasTheFirst`).

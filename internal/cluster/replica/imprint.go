@@ -47,7 +47,7 @@ func (h *Host) Disk() recovery.Disk {
 		return recovery.Disk{}
 	}
 	found := h.mark.Found
-	return recovery.Disk{Alone: true, Imprint: h.dir.Imprint() ^ h.imprintShift ^ found.Missing ^ found.Stale, Rollback: found.Stale}
+	return recovery.Disk{Alone: true, InApp: h.cfg.Unattended, Imprint: h.dir.Imprint() ^ h.imprintShift ^ found.Missing ^ found.Stale, Rollback: found.Stale}
 }
 
 // tracksCopies is false of files that are not the operating system's own, which have no imprint.

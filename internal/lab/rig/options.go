@@ -58,6 +58,8 @@ type Options struct {
 	InFlight int
 	// Admission is for any other state of overload.
 	Admission *admission.Controller
+	// InApp is as in recovery.Disk.
+	InApp bool
 	// KeysByPeer gives its channels the payment keys of format 4.
 	KeysByPeer bool
 	// OldIDs gives its channels and orders the ids of format 6, until Upgrade.

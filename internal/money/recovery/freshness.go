@@ -42,6 +42,8 @@ type Disk struct {
 	Rollback uint64
 	// Vaulted says that the node has a vault, so that a lost state is at most a Window ahead of any that the vault accepts.
 	Vaulted bool
+	// InApp says that the node runs inside a wallet's app, which is its only caller.
+	InApp bool
 	// Process is random for each start of a hub that is Alone, and otherwise zero. A move of slots starts a shard
 	// within one process, and what that process has stored cannot have been restored since.
 	Process uint64

@@ -149,9 +149,9 @@ func TestARetryOfAFinishedPaymentIsUnknownOnceItsLateInvoiceHasExpired(t *testin
 	}
 }
 
-func TestOpenBugAWalletFromItsSeedCallsALateInvoiceFailed(t *testing.T) {
-	t.Parallel()
-	w := newPhoneTown(t)
+// lateInvoiceFromTheSeed returns the status of a payment that is repeated after such a restore, with an invoice from a very fast clock.
+func lateInvoiceFromTheSeed(t *testing.T, inApp bool) op.PaymentStatus {
+	w := newTownOf(t, rig.Options{Alone: true, InApp: inApp})
 	p := w.payer.Pay(w.payee, stake.Msat())
 	p.Succeeds()
 	w.Run()
@@ -162,6 +162,16 @@ func TestOpenBugAWalletFromItsSeedCallsALateInvoiceFailed(t *testing.T) {
 	w.Mine(10)
 	w.Sim.Skip(30 * time.Hour)
 	w.Mine(1)
-	status := rig.Ask[op.Payment](w.payer.Node, &pay).Status
+	return rig.Ask[op.Payment](w.payer.Node, &pay).Status
+}
+
+func TestAServerFromItsSeedCallsNoLateInvoiceFailed(t *testing.T) {
+	t.Parallel()
+	require.Equal(t, op.PaymentUnknown, lateInvoiceFromTheSeed(t, false))
+}
+
+func TestOpenBugAWalletFromItsSeedCallsALateInvoiceFailed(t *testing.T) {
+	t.Parallel()
+	status := lateInvoiceFromTheSeed(t, true)
 	openbugs.Expect(t, "dates-1", status != op.PaymentFailed, "a payment that was made does not read as failed", status)
 }

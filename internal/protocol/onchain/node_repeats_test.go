@@ -175,18 +175,29 @@ func TestAPaymentToAnAddressThatIsRetriedAfterARecoveryGetsNoSecondInvoice(t *te
 	require.IsType(t, &op.Bound{}, bind("a month later", 2, true))
 }
 
-// A wallet from its seed awaits no retries, or none of its user's first payments to an address could be made.
-func TestOpenBugAWalletFromItsSeedPaysARetriedAddressAgain(t *testing.T) {
-	t.Parallel()
-	w := newPhoneTown(t)
+// bindsOnceAcrossItsSeed reports whether a key names one invoice, though the wallet has been restored from its seed.
+func bindsOnceAcrossItsSeed(t *testing.T, inApp bool) bool {
+	w := rig.New(t, 1)
+	n := w.Node("wallet", rig.Options{Alone: true, InApp: inApp})
 	bind := func(salt byte) any {
-		return w.payer.Groups[group.Shard(0)].Ask(&op.BindKey{Key: "once", Digest: [32]byte{1}, Salt: []byte{salt}, NoHistory: true})
+		return n.Groups[group.Shard(0)].Ask(&op.BindKey{Key: "once", Digest: [32]byte{1}, Salt: []byte{salt}, NoHistory: true})
 	}
 	first := bind(1)
-	w.payer.RestoreSeed(1)
+	n.RestoreSeed(1)
 	w.Run()
 	second, bound := bind(2).(*op.Bound)
-	openbugs.Expect(t, "stale-3", !bound || reflect.DeepEqual(first, second), "a key names one invoice")
+	return !bound || reflect.DeepEqual(first, second)
+}
+
+func TestAServerFromItsSeedPaysNoRetriedAddressAgain(t *testing.T) {
+	t.Parallel()
+	require.True(t, bindsOnceAcrossItsSeed(t, false))
+}
+
+// An app's wallet awaits no retries, or none of its user's first payments to an address could be made.
+func TestOpenBugAWalletFromItsSeedPaysARetriedAddressAgain(t *testing.T) {
+	t.Parallel()
+	openbugs.Expect(t, "stale-3", bindsOnceAcrossItsSeed(t, true), "a key names one invoice")
 }
 
 // repayments lets the hub pay its debts, and counts the payee's new channels.

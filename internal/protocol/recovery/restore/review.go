@@ -121,11 +121,11 @@ func (rv *Reviewer) RolledBack(count uint32) {
 }
 
 // RestoredFromSeed says, before the first call, that this start is the first after such a restore.
-func (rv *Reviewer) RestoredFromSeed() {
+func (rv *Reviewer) RestoredFromSeed(inApp bool) {
 	if rv.review == nil {
 		rv.review = &review{outset: rv.outset, FromSeed: true}
 		rv.env.Put([]byte(keyspace.Review), codec.Marshal(rv.review))
-		rv.awaitRetries(rv.shard.Hub) // A wallet's app is as new as its directory.
+		rv.awaitRetries(!inApp) // An app is as new as its directory, while a server's clients run elsewhere.
 	}
 }
 
