@@ -42,7 +42,7 @@ So a preimage counts only if its letter or its offered HTLC names the incoming o
 ## What it does not do
 
 - It sweeps no balance of the hub's own, which has no deadline, and times out no HTLC. A timeout from an old state could take back what was paid.
-- It does not ask other machines for preimages. One that is only on a shard of which this machine has no replica is missed.
+- It asks other machines for preimages only through a shard's leader. One that is on a shard with neither a leader nor a replica here is missed.
 - It may claim by a record that was never committed. If that had settled an invoice, the hub then has the money of an invoice that it calls unpaid.
 - Bids are in memory. After a restart a penalty starts again at the market, and the mempool keeps the dearer one.
 - A machine that lacks the secret can do nothing. With a majority lost, the survivor may lack the last records.

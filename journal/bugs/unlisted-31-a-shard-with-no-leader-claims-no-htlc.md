@@ -8,7 +8,10 @@ This is the part of unlisted-31, known-21 and unlisted-28 that lost money. **Fou
 
 **Fix.** It also claims received HTLCs whose preimages it has, if that needs no coin. Package `breach` [finds those preimages](../punishing-without-a-leader.md) in the channel's rows, in the letters of this machine's other replicas, and in the payees' claims on chain.
 
-**What is left.** A preimage that only another machine's shards have is missed, and so is a commitment that is newer than this disk. Nothing is timed out, and no second stage is paid for.
+A hub with more machines than replicas still missed a preimage in a shard that this machine does not hold. The watch now asks each such shard that has a leader, once a block while a close lacks one (`op.FindPreimages`, from format 10 on).
+
+**What is left.** A preimage is missed if its shard has neither a leader nor a replica here, and so is a commitment that is newer than this disk. No second stage is paid for, since only the wallet's leader can give a coin.
+Nothing is timed out. A payee that means to claim late need only keep its channel open, and the one answer to that is our own commitment, which a disk that may be old must not publish.
 
 **Test.** The three `TestAnHTLCIsClaimedWith...` of package `breach`. The simulator's corner `unclaimed` fails without the watch (`TestAHubWithNoLeaderClaimsTheForwardsThatItHasPaid`).
 

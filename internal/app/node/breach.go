@@ -7,10 +7,14 @@ import (
 
 	"harborlane.example/spliced/internal/cluster/store"
 	"harborlane.example/spliced/internal/contract/group"
+	"harborlane.example/spliced/internal/contract/op"
 	"harborlane.example/spliced/internal/crypto/curve"
 	"harborlane.example/spliced/internal/protocol/breach"
 	"harborlane.example/spliced/internal/sys/bell"
 )
+
+// askWithin bounds a question to another machine's shard.
+const askWithin = 30 * time.Second
 
 // breachGuard runs a hub machine's breach.Watcher.
 type breachGuard struct {
@@ -25,6 +29,15 @@ func (g *breachGuard) start(ctx context.Context, n *Node) {
 	woken := bell.New()
 	watcher := breach.New(breach.Config{
 		Replicas: replicas{n, ctx}, Founded: n.cfg.Shards, Chain: n.cfg.Chain, Ring: n.ring, Curve: curve.NewBatch(), Wake: woken.Ring, Meter: &g.meter, Log: n.cfg.Log,
+		Ask: func(shard group.Index, request *op.FindPreimages, answer func(*op.Preimages)) {
+			g.running.Go(func() {
+				ctx, cancel := context.WithTimeout(ctx, askWithin)
+				defer cancel()
+				if found, err := call[op.Preimages](ctx, n, shard, request); err == nil { // The next block asks again.
+					answer(found)
+				}
+			})
+		},
 	})
 	g.running.Go(func() {
 		ticker := time.NewTicker(breach.StepEvery)

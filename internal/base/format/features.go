@@ -67,7 +67,7 @@ const (
 	RefutedFundings Feature = 10
 	// DebtNotesByFunding keeps a note for each funding that a channel could close on, and lets one decide a push that a restore has left unknown.
 	DebtNotesByFunding Feature = 10
-	// LatePushes stores the forwards that a restart has had refused, and has the letter that books one as a loss.
+	// LatePushes stores the forwards that a restart has had refused, and has the letter that books one as a loss, and the table in which that waits.
 	LatePushes Feature = 10
 	// DistrustedInvoices stores that an unpaid invoice's preimage is out, and that its cancel has been refused.
 	DistrustedInvoices Feature = 10
@@ -83,6 +83,8 @@ const (
 	AwaitedRetries Feature = 10
 	// RetriesAfterOverrides is halt.Override.Retried.
 	RetriesAfterOverrides Feature = 10
+	// WithdrawnOffers names those in the backups that peers keep.
+	WithdrawnOffers Feature = 10
 	// LostSignatures is recovery.Guard.LostThrough.
 	LostSignatures Feature = 10
 )
@@ -91,6 +93,10 @@ const (
 const (
 	// BoundedStrays lets a search leave out other people's commitments, and stores from which blocks it has.
 	BoundedStrays Feature = 10
+	// UnmatchedForwards is Uncollected and MayHaveKept in onchain.Status.
+	UnmatchedForwards Feature = 10
+	// FoundPreimages is op.FindPreimages.
+	FoundPreimages Feature = 10
 	// NamedCloseFees is the class risk.NamedFees, with its letters and its two rows.
 	NamedCloseFees Feature = 10
 	// TimeoutParts is wallet.Need.Part.

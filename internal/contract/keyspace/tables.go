@@ -95,7 +95,8 @@ var (
 	LostForwards     = shared("hl")            // hash, a number among those of that hash. The hash's owner has the deciding copy
 	StaleTimeouts    = shared("hu")            // txid, index
 	LastCopy         = shared("hc")
-	Collections      = shared("hg") // alias, the id of the incoming HTLC
+	LatePushes       = owned("hw", aliasAt(0)) // the payer's alias, the id of the incoming HTLC
+	Collections      = shared("hg")            // alias, the id of the incoming HTLC
 	Policies         = shared("hf")
 	Orphans          = shared("ho")
 	Review           = shared("hr")

@@ -12,6 +12,7 @@ import (
 	"harborlane.example/spliced/internal/contract/op"
 	"harborlane.example/spliced/internal/groups/shard/service"
 	"harborlane.example/spliced/internal/network/named"
+	"harborlane.example/spliced/internal/protocol/breach"
 	"harborlane.example/spliced/internal/protocol/channel"
 	"harborlane.example/spliced/internal/protocol/channel/splicing"
 	"harborlane.example/spliced/internal/protocol/payments"
@@ -43,6 +44,7 @@ func (s *queries) start(r *service.Registry) {
 	service.Answer(r, s.listChannels)
 	service.Answer(r, s.listSplices)
 	service.OnCall(r, s.listRows)
+	service.Answer(r, func(r *op.FindPreimages) *op.Preimages { return breach.FindPreimages(s.env, r) })
 }
 
 func (s *queries) answerTotals() (wake time.Time) {

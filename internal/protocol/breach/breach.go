@@ -16,6 +16,7 @@ import (
 	"harborlane.example/spliced/internal/bolt/keys"
 	"harborlane.example/spliced/internal/chain"
 	"harborlane.example/spliced/internal/contract/group"
+	"harborlane.example/spliced/internal/contract/op"
 	"harborlane.example/spliced/internal/crypto/curve"
 	"harborlane.example/spliced/internal/groupkit/blockcursor"
 	"harborlane.example/spliced/internal/protocol/channel"
@@ -53,6 +54,8 @@ type Config struct {
 	Chain   chain.Source
 	Ring    *keys.Ring
 	Curve   *curve.Batch
+	// Ask, if set, calls a shard that only other machines hold. It must not block, and may call answer from any goroutine, or never.
+	Ask func(shard group.Index, request *op.FindPreimages, answer func(*op.Preimages))
 	// Wake asks for a Step soon. It is called from any goroutine, and must not block.
 	Wake  func()
 	Meter *Meter
@@ -71,6 +74,7 @@ type Meter struct {
 type Watcher struct {
 	Config
 	shards map[group.Index]*shard
+	inbox  inbox
 }
 
 // shard is what a Watcher knows of one.

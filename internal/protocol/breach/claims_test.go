@@ -91,20 +91,27 @@ type beside struct {
 	led *grouptest.Group
 	// index is that shard's.
 	index group.Index
+	// elsewhere says that only other machines have them.
+	elsewhere bool
 }
 
 func (b beside) Shards() []group.Index            { return []group.Index{b.shard, b.index} }
 func (b beside) HasLeader(shard group.Index) bool { return shard == b.index }
 
 func (b beside) Read(shard group.Index, read func(breach.Rows, uint64)) {
-	if shard == b.index {
-		read(salvaged{Store: rowsOf(b.led)}, 1)
-	} else {
+	if shard != b.index {
 		b.scene.Read(shard, read)
+	} else if !b.elsewhere {
+		read(salvaged{Store: rowsOf(b.led)}, 1)
 	}
 }
 
 func TestAnHTLCIsClaimedWithAPreimageThatAnotherShardCannotDeliver(t *testing.T) {
+	t.Run("on this machine", func(t *testing.T) { claimsByALetter(t, false) })
+	t.Run("on another", func(t *testing.T) { claimsByALetter(t, true) })
+}
+
+func claimsByALetter(t *testing.T, elsewhere bool) {
 	w, hub, phones := rig.Star(t, 1, 4, rig.Options{Shards: 2})
 	s := &scene{World: w, Source: w.Chain.Source(), hub: hub, cheat: phones[0], founded: 2, meter: new(breach.Meter)}
 	payers := s.cheat.Far.Shard()
@@ -112,8 +119,12 @@ func TestAnHTLCIsClaimedWithAPreimageThatAnotherShardCannotDeliver(t *testing.T)
 	s.shard = payers.Env().Self()
 	payees := s.other.Far.Shard()
 	s.watcher = breach.New(breach.Config{
-		Replicas: beside{s, payees, payees.Env().Self()}, Founded: s.founded, Chain: s, Ring: hub.Ring, Curve: curve.NewBatch(),
+		Replicas: beside{s, payees, payees.Env().Self(), elsewhere}, Founded: s.founded, Chain: s, Ring: hub.Ring, Curve: curve.NewBatch(),
 		Wake: func() { s.woken = true }, Meter: s.meter, Log: slog.New(slog.DiscardHandler),
+		Ask: func(shard group.Index, r *op.FindPreimages, answer func(*op.Preimages)) {
+			require.True(t, elsewhere)
+			answer(hub.Groups[shard].Ask(r).(*op.Preimages))
+		},
 	})
 	paid, commitment := s.holdTwo()
 	s.replicate()
