@@ -15,7 +15,7 @@
 
 So a hub that sells now keeps, for each payee, the last 32 forwards that it has failed because a restart had interrupted them (`shard/latenotes.go`). When a note's debt has such a hash, the payer's shard is asked.
 It books an `arrival` and a `loss` if both ends have signed that HTLC out of a channel that is not stale, since no lost state can then have collected it there. That costs one row's write for each such forward, and needs format 10.
-There is still no row if the payer has yet to sign for its refund, or its channel has ended. `TestANoteThatComesAfterTheRefundIsBookedAsALoss` was the expected failure, and `TestALateNoteIsNoLossIfTheLostStateHadCollected` guards the other side.
+[Its own entry](joiner-3-a-late-note-costs-a-restored-hub.md) has the later cases. `TestANoteThatComesAfterTheRefundIsBookedAsALoss` was the expected failure, and `TestALateNoteIsNoLossIfTheLostStateHadCollected` guards the other side.
 
 ## joiner-2: a note for an archived channel
 
@@ -25,3 +25,6 @@ The hub read a note only for a channel that it still had. If the phone force-clo
 Keeping the channel itself for longer would only have moved the limit. The row holds 32 of a peer's channels, and none that was archived before format 9. It first held the newest, so 32 later closes pushed out the one that mattered. Those that closed stale now go last (`TestANoteOutlastsManyLaterClosesOfItsPeer`).
 
 **Test.** `TestANoteIsPaidOnceAfterItsChannelIsArchived`, which also shows the note again after a failover and after a second restore.
+
+**What is left.** After a restore that goes unnoticed, that channel does not close stale, and 32 later closes still push it out (`TestOpenBugManyClosesPushOutANoteAfterARestoreThatIsUnnoticed`).
+It then looks like every other closed channel, so only a row with no bound would keep it. The phone must connect for each of those channels, and it shows its note on every connection, so only one that withholds the note gets that far.

@@ -12,4 +12,9 @@
 
 **Cost.** One row is written for each such forward, from format 10 on.
 
-**What is left.** The hub still loses that payment. There is no row if the payer has yet to sign for its refund, or its channel has ended.
+**Two more cases** had no row. If the payer has yet to sign for its refund, its shard now keeps the debt and books it once that is signed. If the payer has closed by agreement since, the archive shows that no lost state collected there.
+See `TestALateNoteIsALossWheneverItsPayerSignsForTheRefund`.
+
+**What is left.** There is no row if the payer's channel was force-closed and archived before the note came, since the archive does not say who got the HTLC.
+The hub still loses the payment (`TestOpenBugANoteThatIsHeldBackCostsARestoredHubThePayment`), and no fix is possible for that. A phone that holds its note back sends the bytes of one that has none, whose payer must be refunded in time.
+To refuse a note after the refund would rob an honest phone that was only slow to get it through.

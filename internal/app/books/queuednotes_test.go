@@ -96,15 +96,23 @@ func (a *arrival) connectWithoutNotes() {
 }
 
 func TestANoteOutlastsManyLaterClosesOfItsPeer(t *testing.T) {
+	require.Equal(t, op.InvoicePaid, noteAfterManyCloses(t, func(a *arrival, backup rig.Disk) {
+		a.hub.RollBack(backup)
+		a.hub.Recover()
+	}))
+}
+
+// noteAfterManyCloses returns the status of an invoice whose note comes after 33 more closes.
+func noteAfterManyCloses(t *testing.T, restore func(*arrival, rig.Disk)) op.InvoiceStatus {
 	t.Parallel()
 	a := newArrival(t, rig.Options{}, rig.Options{})
 	backup := a.hub.Backup()
 	a.collect()
-	a.hub.RollBack(backup)
-	a.hub.Recover()
+	restore(a, backup)
 	a.connectWithoutNotes()
 	a.Advance(time.Minute)
 	a.Mine(130)
+	a.hub.Recover()
 	a.Fund([]*rig.Node{a.hub}, 10*rig.Coin)
 	open := &op.Open{Key: a.Key(), Channels: slices.Repeat([]op.NewChannel{{Peer: a.phone.ID, Capacity: 100_000}}, 33)}
 	call := a.hub.Call(open)
@@ -118,7 +126,7 @@ func TestANoteOutlastsManyLaterClosesOfItsPeer(t *testing.T) {
 	a.Mine(130)
 	require.Equal(t, op.InvoiceArriving, a.status())
 	a.pass(8)
-	require.Equal(t, op.InvoicePaid, a.status())
+	return a.status()
 }
 
 // An operator who reads that the peer is owed pays it by hand.

@@ -10,6 +10,7 @@ import (
 	"harborlane.example/spliced/internal/bolt/lnwire"
 	"harborlane.example/spliced/internal/contract/htlc"
 	"harborlane.example/spliced/internal/contract/keyspace"
+	"harborlane.example/spliced/internal/contract/op"
 	"harborlane.example/spliced/internal/protocol/channel"
 	"harborlane.example/spliced/internal/protocol/channel/events"
 	"harborlane.example/spliced/internal/protocol/channel/splicing"
@@ -94,7 +95,15 @@ func (s *repayments) bookIfRefunded(peer ln.NodeID, push *events.Unpushed) {
 }
 
 // Removed implements htlcswitch.Channels.
-func (l *links) Removed(alias ln.ShortID, id uint64) bool {
-	e := l.table.Get(alias)
-	return e != nil && channel.HasRemoved(e.Channel, id)
+func (l *links) Removed(alias ln.ShortID, id uint64) (removed, mayYet bool) {
+	if e := l.table.Get(alias); e != nil {
+		return channel.HasRemoved(e.Channel, id), channel.MayRemove(e.Channel, id)
+	}
+	if l.feed != nil { // A cooperative close of a state that we have leaves no HTLC.
+		for row := range l.feed.Between(&op.ChannelBooks{Channel: alias}, &op.ChannelBooks{Channel: alias}) {
+			b := codec.Stored[op.ChannelBooks](row)
+			removed = !b.Unrecorded && len(b.Claimed) == 0 && len(b.Lost) == 0
+		}
+	}
+	return removed, false
 }

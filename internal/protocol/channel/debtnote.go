@@ -45,3 +45,9 @@ func HasRemoved(c *Channel, id uint64) bool {
 	present := slices.ContainsFunc(c.commits.HTLCs(), func(h *commitments.HTLC) bool { return h.Incoming && h.ID == id })
 	return !present && !Unseen(c, id) && c.Guard.Freshness() != recovery.Stale
 }
+
+// MayRemove reports whether such a channel still has an incoming HTLC that we have no preimage for, and can yet sign its failure.
+func MayRemove(c *Channel, id uint64) bool {
+	return c.offChain() && c.Guard.Freshness() != recovery.Stale &&
+		slices.ContainsFunc(c.commits.HTLCs(), func(h *commitments.HTLC) bool { return h.Incoming && h.ID == id && h.Preimage == nil })
+}

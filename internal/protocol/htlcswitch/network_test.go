@@ -103,13 +103,13 @@ func (*testShard) MayBeOld(ln.ShortID, ln.NodeID) bool   { return false }
 // Outlets has an open channel that leads nowhere, so that no payment is split or relayed.
 func (*testShard) Outlets() []op.Outlet { return []op.Outlet{{}} }
 
-func (*testShard) MayRegain(ln.ShortID) ln.Msat      { return 0 }
-func (*testShard) Removed(ln.ShortID, uint64) bool   { return false }
-func (*testShard) Unknown(ln.ShortID) bool           { return false }
-func (*testShard) ToldOfOffer(ln.Hash) bool          { return false }
-func (*testShard) Unseen(ln.ShortID, uint64) bool    { return false }
-func (*testShard) MayRelay(ln.ShortID, uint64) bool  { return false }
-func (*testShard) CarriesPartOf(htlc.PaymentID) bool { return false }
+func (*testShard) MayRegain(ln.ShortID) ln.Msat           { return 0 }
+func (*testShard) Removed(ln.ShortID, uint64) (_, _ bool) { return }
+func (*testShard) Unknown(ln.ShortID) bool                { return false }
+func (*testShard) ToldOfOffer(ln.Hash) bool               { return false }
+func (*testShard) Unseen(ln.ShortID, uint64) bool         { return false }
+func (*testShard) MayRelay(ln.ShortID, uint64) bool       { return false }
+func (*testShard) CarriesPartOf(htlc.PaymentID) bool      { return false }
 
 func (*testShard) Introduce(ln.ShortID, uint64)                          {}
 func (*testShard) ChannelTo(ln.NodeID, func(ln.ShortID) bool) ln.ShortID { return 0 }

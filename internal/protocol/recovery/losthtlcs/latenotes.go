@@ -1,8 +1,12 @@
 package losthtlcs
 
 import (
+	"encoding/binary"
+
 	"harborlane.example/spliced/internal/base/codec"
 	"harborlane.example/spliced/internal/base/ln"
+	"harborlane.example/spliced/internal/contract/group"
+	"harborlane.example/spliced/internal/contract/keyspace"
 	"harborlane.example/spliced/internal/contract/slot"
 	"harborlane.example/spliced/internal/money/ledger"
 	"harborlane.example/spliced/internal/protocol/switchkit"
@@ -29,10 +33,36 @@ func (rec *Recovery) PayLate(l *LatePush) {
 	}
 }
 
-// bookLatePush books the debt as a loss if the payer has had its refund. If its channel is stale, the lost state may have collected, and its close has the rows.
+func (l *LatePush) key() []byte {
+	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64([]byte(keyspace.LatePushes), uint64(l.HTLC.Channel)), l.HTLC.ID)
+}
+
+// bookLatePush books the debt as a loss once the payer has had its refund, and keeps it while that may yet be signed.
+// If the channel is stale or is forced shut first, the hub may collect there, and the close has the rows.
 func (rec *Recovery) bookLatePush(l *LatePush) {
-	if rec.channels.Removed(l.HTLC.Channel, l.HTLC.ID) {
+	switch removed, open := rec.channels.Removed(l.HTLC.Channel, l.HTLC.ID); {
+	case removed:
 		rec.shard.Feed.Post(ledger.Owed(rec.shard.Date(), l.HTLC.Channel, l.Hash, l.Amount))
 		rec.shard.Feed.Post(ledger.Lost(rec.shard.Date(), l.HTLC.Channel, l.Hash, l.Amount))
+	case open:
+		if rec.env.Get(l.key()) == nil {
+			rec.env.Put(l.key(), codec.Marshal(l))
+		}
+		rec.noLatePushes = false
+		return
+	}
+	if rec.env.Get(l.key()) != nil {
+		rec.env.Delete(l.key())
+	}
+}
+
+// reviewLatePushes follows each block.
+func (rec *Recovery) reviewLatePushes() {
+	if rec.noLatePushes {
+		return
+	}
+	rec.noLatePushes = true
+	for _, l := range group.All[LatePush](rec.env, []byte(keyspace.LatePushes)) {
+		rec.bookLatePush(l)
 	}
 }

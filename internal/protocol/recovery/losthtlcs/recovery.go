@@ -35,8 +35,8 @@ type Channels interface {
 	Unanswered(channel ln.ShortID, id uint64) (htlc.Incoming, bool)
 	// Unseen reports whether a channel has yet to lock in an incoming HTLC.
 	Unseen(channel ln.ShortID, id uint64) bool
-	// Removed reports whether both ends of a channel have signed an incoming HTLC out of it.
-	Removed(channel ln.ShortID, id uint64) bool
+	// Removed reports whether both ends of a channel have signed the failure of an incoming HTLC, or else whether they may yet.
+	Removed(channel ln.ShortID, id uint64) (removed, mayYet bool)
 	// Unknown reports whether an alias of this shard names no channel, open or closed.
 	Unknown(channel ln.ShortID) bool
 	// CarriesPartOf reports whether an offer of a payment's has yet to end here, made or not.
@@ -83,6 +83,8 @@ type Recovery struct {
 	timeouts   []onchain.Timeout
 	// collections has what each has brought in.
 	collections map[switchkit.IncomingID]ln.Sat
+	// noLatePushes says that their table is known to be empty.
+	noLatePushes bool
 }
 
 // New loads the work that is left.
@@ -118,6 +120,7 @@ func (rec *Recovery) Busy() bool {
 // Block follows the Payer's.
 func (rec *Recovery) Block(height int32) {
 	rec.lostOffers.block()
+	rec.reviewLatePushes()
 	rec.carrier.copyUntold(height)
 	rec.carrier.pruning = (len(rec.shard.Slots.Spans) > 1 || rec.shard.Slots.Version > 0) && int64(height) > int64(rec.carrier.firstHorizon)
 }

@@ -13,6 +13,7 @@ func init() {
 	keyspace.Declare(keyspace.Orphans, new(orphanage))
 	keyspace.Declare(keyspace.LostForwards, new(lostForward))
 	keyspace.Declare(keyspace.StaleTimeouts, new(staleTimeout))
+	keyspace.Declare(keyspace.LatePushes, new(LatePush))
 	keyspace.Declare(keyspace.Collections, new(collection))
 	// These rows concern all of a shard's slots, and are joined when two shards become one.
 	keyspace.DeclareMerger(keyspace.Orphans, keyspace.MergerOf((*orphanage).merge))
