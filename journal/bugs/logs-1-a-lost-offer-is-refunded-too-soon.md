@@ -32,6 +32,10 @@ The lead named only outputs that the hub can time out. A payee that gives no ter
 **Wrong first.** We left the output to the payee only once the payer had paid. The look and the timeout come in one turn, so the hub then always sent a timeout against a claim that it had just seen.
 
 **Cost.** A look every 15 s for such a close, for up to 2,016 blocks. A lone unknown output is not read unless the point or an open forward is known, since a restored hub has thousands that are the peer's balance.
-So a forward can still be lost if it is the only output of a payee that gives no point, and the payer's channel is stale too.
+
+**A lone output** was therefore still lost, if the payee gave no point and the payer's channel was stale too. But the reserve lets no peer spend its balance down to dust. So the output can be an HTLC only if the backup shows that peer with no balance, and those few are now read.
+
+**What is left** is the lone output of a channel that is younger than the backup (`TestOpenBugTheMempoolIsNotReadForTheOnlyOutputOfAYoungerChannel`). Nothing shows that peer's balance, and after a restore from the seed every close is of this kind.
+To read them all would be thousands of looks every 15 s, at the server that the claims need. Such a payee must also be of another implementation, or stay away.
 
 **Tests** are in `node_unminedclaims_test.go`. All but the one with a forged claim fail without the fix. The simulator has no new rule for it.

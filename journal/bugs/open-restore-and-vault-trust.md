@@ -13,8 +13,9 @@ In `TestAResumedPhonePunishesACommitmentThatOnlyTheLostOneSigned` the hub pays 2
 See also `TestAResumedPhoneTakesNoPaymentUntilItsHubHasRevokedWhatItMayHaveLost`.
 
 It costs a retry to a payment that comes in those round trips, and needs format 10. A wallet that 0.6.0 has resumed does the same at its next start, unless it has revoked 8 commitments since, and then its hub has as a rule revoked as many.
-The HTLCs of a lost commitment are still not punished, since only the lost phone had their hashes. Only a splice ends that.
+The HTLCs of a lost commitment are still not punished, since only the lost phone had their hashes. Only a splice ends that, and it cannot be made without the hub.
+So the one party that could use those commitments can also refuse the cure, and an honest hub needs none. The phone could answer a refusal only by a close, which the hub would get ahead of.
 
 **vault-trust.** A phone that went on without its vault would make the seal false, so it stops paying. And no client can tell a store that has gone back from one that has not, unless the client remembers, which a new device does not.
 
-Tests: `TestAnOpenWalletResumesOnlyWithConsentAndWithholdsItsCommitment` and `TestAWalletStopsPayingWithoutItsVaultAndRefillsOneThatHasLostIt` show the behaviour that is intended. Neither limit has a test that is expected to fail.
+Tests: `TestAnOpenWalletResumesOnlyWithConsentAndWithholdsItsCommitment` and `TestAWalletStopsPayingWithoutItsVaultAndRefillsOneThatHasLostIt` show the behaviour that is intended. `TestOpenBugAPhoneThatIsLostAheadOfItsVaultCostsAClose` is expected to fail.

@@ -11,7 +11,7 @@ Found by the model that judged a record of calls against the promises.
 **Test.** `TestAPayerThatResumesAtAnyRecordDeniesNoPayment`.
 
 **What was tried first.** Doubting every pending payment at any proof. That also made `unknown` a payment that is truly under way, after an override of another shard or a snapshot of a whole host, which two older tests rule out.
-So after a restore that left no sign, a payment still reads `pending` until the close decides it. That is late, and not wrong.
+So after a restore that left no sign, a payment still reads `pending` until the close decides it. That is late, and not wrong (`TestOpenBugAPaymentStaysPendingAfterARestoreWithNoSign`).
 
 **The lists.** Until the hub had answered, `GetPayment` gave a failure as `unknown`, while the lists and the history still said `failed`. All three now go through one function (`payments/shown.go`), and a filter by status goes by what is shown.
 See `TestAFailureThatTheLostPhoneMayHaveRetriedIsUnknownUntilTheHubAgrees`.

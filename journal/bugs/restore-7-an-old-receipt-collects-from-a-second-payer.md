@@ -46,3 +46,8 @@ The same holds if the hub reads the close before the peer has spoken, since wait
 | The backup has one of them | That took the first output of its amount, and the ranks were counted among the rest | It takes its own, and ranks count among all outputs of the script |
 
 One function now answers for all three (`outputOf`). `TestAReceiptCollectsItsOwnHTLCInAnyClose` has each, with three expiries. No stored or sent form changes.
+
+## Reporting what cannot be told
+
+If a second payer would suit a payout that already has one, the hub now logs an error with the hash and both channels (`losthtlcs/payers.go`). `twoHTLCsInAClose` requires that line once. It also comes when the ranks have chosen rightly, since they are only the peer's word.
+A first payer whose payment had ended in the lost state has left nothing, so that case is still not seen. The only sign is a payout with no tag, which every foreign payee's is.

@@ -14,6 +14,6 @@ The lead was to wait until the row is on the synchronous standby. Every write al
 
 **Cost.** A front starts about 3 s later if another is running, and 5 s later if another has died in the last minute.
 
-**What is left.** The wait ends after 5 s, so the loss is still hidden if the older front is cut off together with that standby. It then sees the same bytes as in a slow failover that loses nothing.
+**What is left.** The wait ends after 5 s, so the loss is still hidden if the older front is cut off together with that standby (`TestOpenBugAFrontThatIsCutOffWithAStandbyVouchesForIt`). It then sees the same bytes as in a slow failover that loses nothing.
 The only cure is a lease: a new front waits for as long as the lease, and a front whose lease has run out declares a rollback at any promotion. With a short lease every ordinary failover declares one, and with a long one the vault is down for that long whenever its only front is replaced.
 The manual has the operator declare it in that case.

@@ -1,6 +1,6 @@
 # seed-hub-1: a hub from its seed does not book a forward that it has lost
 
-**Found by** a sweep of the simulator's corner `seed-hub`, whose test runs only 8 seeds. It is open. 0.5.0 fails the same check, in 3 of its first 92 seeds.
+**Found by** a sweep of the simulator's corner `seed-hub`, whose test runs only 8 seeds. 0.5.0 fails the same check, in 3 of its first 92 seeds.
 
 **How it shows.** The hub has paid a forward, and the payer takes its HTLC back on chain. `checkStaleLosses` wanted a `loss`, and in 12 of 340 seeds there was none.
 The small "loss" in the simulator's message is only the forwarding fee that the rule allows for. There are two causes, and both need a peer that offers no peer storage.
@@ -11,10 +11,17 @@ Seeds 64 and 315. The payer force-closes, and its commitment has HTLCs but no ba
 Here it has neither, so it makes no stand-in. Both kinds of row belong to a close, so the export has neither. The payee does give the preimage, but the hub finds no HTLC to spend it on.
 This breaks the rule that each amount is recovered, booked as a loss, or reported as a possible loss.
 
-**Why it is not fixed.** Nothing on chain ties that commitment to the hub until the payer's timeout shows the hash, and a stranger's HTLC can have the same hash. The other way is to report every paid forward whose payer is never found.
-That would include those that the lost state had collected, and needs a row that belongs to no close. Both are new inferences in the code that salvages lost state.
+Nothing on chain ties that commitment to the hub until the payer's timeout shows the hash, and a stranger's HTLC can have the same hash.
 
-**Test.** `TestOpenBugAHubFromItsSeedBooksAForwardWhosePayerKeepsNoBackup`. `TestAHubFromItsSeedBooksAForwardWhosePayerKeepsItsBackup` plays the same scene with peer storage, and passes.
+**Fix** (`onchain/unmatched.go`). The row goes to the close that the hub does have, the payee's. What that payee has claimed on chain is a `possible_loss`, with an alarm, if 144 blocks later no payer has been collected or seen to time out. Either clears it up. Nothing is inferred, and no money moves.
+
+The lead was a row for every payout whose payer is never found. Most payouts are only a payee's word on a payment that the lost state had collected, and a payee could then write any sum into the books.
+
+**Tests.** `TestAHubFromItsSeedBooksAForwardWhosePayerKeepsNoBackup` was the expected failure. `TestAHubFromItsSeedBooksAForwardWhosePayerKeepsItsBackup` plays the same scene with peer storage, and requires that only one close has the amount.
+
+**Cost.** Such a close stays on record for up to 2,016 blocks, and the row needs format 10. It is also written if the lost state had collected, or had made the payment itself.
+
+**What is left.** A forward that its payee had signed for has only that word, and no row (`TestOpenBugAHubFromItsSeedBooksAForwardThatOnlyAReceiptShows`).
 
 ## The payee keeps no backup: a possible loss stays one
 

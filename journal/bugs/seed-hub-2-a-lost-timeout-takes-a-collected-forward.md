@@ -27,3 +27,5 @@ Such a close now stays on record for 2,016 blocks, like others that await a word
 **What is left.** The hub repays only if every payout of the hash has a collected payer of its own, and the payee has named the HTLC's amount. One part of a relay may have been replaced by the lost state, and nothing shows whether it was.
 A cluster repays nothing of this kind before format 9, nor for a timeout that is mined over 2,016 blocks after the close.
 `TestOpenBugARestoredHubKeepsAForwardThatItsLostTimeoutTakesBackIfThePayeeGivesNoTerms` shows the case of a payee that names no amount. The case of a relay's parts has no test.
+
+**It is now reported.** If a timeout takes back an HTLC that is not repaid, and a payer has been collected for its hash, the channel's alarm names that hash (`onchain/unmatched.go`). The same test requires the alarm exactly where nothing is repaid. It needs format 10, and lasts until the channel is archived.

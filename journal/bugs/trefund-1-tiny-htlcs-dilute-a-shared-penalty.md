@@ -25,6 +25,7 @@ It also doubles toward all of its outputs, which it reaches 12 blocks before the
 **What is left,** by arithmetic. A penalty is heavier than a refund. If fees stay at `r` sat/vB for all of the last 144 blocks, outputs of just under `117 r` sat stay unpunished, and the cheat nets `17 r` on each, and `42 r` for each group.
 At 10 sat/vB that passes a reserve of 10,000 sat at about 60 such outputs. The review's figure for two stages is `76 r`, so delayed refunds make this smaller. Only paying more than an output is worth, from the wallet, would end it.
 
-An output that neither side could afford to spend also kept the close unsettled, and with it the rows that the export gives a close. One that is not worth a penalty of its own at any feerate no longer does, once its refund delay has passed. A larger one still does while fees are too high for it, since a close that ends is soon forgotten, and its penalty would be given up. The test is `TestATinyDelayedRefundDoesNotKeepACheatsCloseOpen`.
+An output that neither side could afford to spend also kept the close unsettled, and with it the rows that the export gives a close. It no longer does once its refund delay has passed. The first version of that gave up the penalty, since a close that has ended is soon forgotten, and so it was cut back to outputs that no feerate makes worth one.
+Now the close ends and is booked, but is not forgotten while lower fees would let us punish an output (`mayYetPunish`). The tests are `TestATinyDelayedRefundDoesNotKeepACheatsCloseOpen` and `TestACheatsCloseEndsWhileFeesAreHighAndItsRefundIsPunishedOnceTheyFall`.
 
 **Tests:** `TestTinyHTLCsDoNotLowerThePenaltyOnLargerOnes`, the three that begin `TestASharedPenalty`, and "so do large ones" in `TestThePenaltyOnADelayedRefundMeetsItsDeadlineInASpike`. Each failed before.

@@ -23,4 +23,4 @@ The lead was to end that once the channels that could have carried a repeat have
 
 **Test.** `TestAFailureThatAnOverridesLostRecordsMayHaveRepeatedIsUnknown` replaces the expected failure.
 
-**Cost.** After an override that lost nothing, true failures read `unknown` too. No event tells of either change. A repeat whose peer is away for over 30 days reads `failed` again until that peer returns.
+**Cost.** After an override that lost nothing, true failures read `unknown` too. No event tells of either change. A repeat whose peer is away for over 30 days reads `failed` again until that peer returns (`TestOpenBugAFailureIsShownAgainAMonthAfterAnOverride`).

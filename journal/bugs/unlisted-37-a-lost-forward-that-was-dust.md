@@ -13,4 +13,4 @@
 **After an override** of the payer's shard alone, no payee gives a receipt, since its channel has lost nothing. The simulator found that at seed 115 of `lossy-overrides`, and we first blamed the payer's lack of a claim window.
 The shard now books the loss from the other shard's letter, and tells the payer (`lostRelays.bookDust`, `TestADustForwardThatThePayersShardHasLostIsOneLoss`). If that letter is gone too, the amount is in an [`unknown` row](../one-shard-goes-back.md#the-books).
 
-**No fix is possible** after a restore of the whole hub, unless both peers run this release. The close then has the same bytes whether the dust was paid or failed, and no standard message names such an HTLC. A payer that lies can only have a false loss of under 354 sat booked for a forward that it has really made.
+**No fix is possible** after a restore of the whole hub, with peers of another implementation (`TestOpenBugALostForwardThatWasDustHasNoRowIfItsPeersAreForeign`). The close then has the same bytes whether the dust was paid or failed, and no standard message names such an HTLC. A payer that lies can only have a false loss of under 354 sat booked for a forward that it has really made.

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"harborlane.example/spliced/internal/cluster/freshness"
+	"harborlane.example/spliced/internal/lab/openbugs"
 )
 
 func heard(data []byte) func(*freshness.Config) {
@@ -104,4 +105,18 @@ func TestOnlyACopyIsRefusedWhileTheRemoteMarkAdvances(t *testing.T) {
 	require.Zero(t, snapshot.run(t), "the refusal has changed nothing")
 	found, _ := h.serve(t, advancing)
 	require.Zero(t, found, "a vault cannot stop a sound directory by replaying its marks")
+}
+
+func TestOpenBugARehearsalReplacesTheMarkOfAMachineThatIsStopped(t *testing.T) {
+	h := newHost()
+	_, mark := h.serve(t, heard(nil))
+	rehearsal := h.snapshot()
+	_, mark = h.serve(t, heard(mark))
+	copied := start(t, rehearsal.data, rehearsal.state, heard(mark))
+	require.NoError(t, copied.mark.Accept())
+	copied.finish()
+	mark = copied.mark.Export()
+	require.NotNil(t, mark)
+	p := tryAt(t, h.data, "/data", h.state, heard(mark))
+	openbugs.Expect(t, "roll-13", p != nil && p.finish() == freshness.Findings{}, "the real directory starts as before")
 }

@@ -1,6 +1,7 @@
 package channel
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -37,7 +38,7 @@ func (l *recentLoss) add(node *base.Node, amount ln.Msat) {
 
 // withLosses adds what has been lost to an alarm about what may yet be saved.
 func (c *Channel) withLosses(alarm string) string {
-	var taken, lost, unaccounted, ambiguous string
+	var taken, lost, unaccounted, ambiguous, uncollected, kept string
 	if amount := c.resolved().taken(); amount > 0 {
 		taken = fmt.Sprintf("the close has given the peer %d sat that were ours to claim", amount.Sat())
 	}
@@ -50,8 +51,14 @@ func (c *Channel) withLosses(alarm string) string {
 	if amount := c.Progress().Ambiguous; amount > 0 && c.Lately.showing(&c.env.Node) {
 		ambiguous = fmt.Sprintf("the close has an output of %d sat that may be an HTLC of ours or the peer's balance, and is a possible_loss until the peer connects or spends it", amount)
 	}
-	if taken == "" && lost == "" && unaccounted == "" && ambiguous == "" {
+	if amount := c.Progress().Uncollected; amount > 0 && c.Lately.showing(&c.env.Node) {
+		uncollected = fmt.Sprintf("the peer has claimed %d sat of HTLCs whose payers have not been found; see the export's possible_loss rows", amount)
+	}
+	if hash := c.Progress().MayHaveKept; hash != (ln.Hash{}) {
+		kept = fmt.Sprintf("a timeout has taken back an HTLC of payment %v, for which a payer has paid; the peer may be owed it", hash)
+	}
+	if cmp.Or(taken, lost, unaccounted, ambiguous, uncollected, kept) == "" {
 		return alarm
 	}
-	return strings.Join(slices.DeleteFunc([]string{alarm, taken, lost, unaccounted, ambiguous}, func(s string) bool { return s == "" }), "; ")
+	return strings.Join(slices.DeleteFunc([]string{alarm, taken, lost, unaccounted, ambiguous, uncollected, kept}, func(s string) bool { return s == "" }), "; ")
 }

@@ -29,6 +29,10 @@ type Collections interface {
 	CollectedForward(origin []byte, hash ln.Hash) bool
 	// CollectedPayouts reports whether a hash has payouts, each with one of its own, and whether those bring in as much.
 	CollectedPayouts(ln.Hash) bool
+	// Collected returns the hash with that RIPEMD-160, if any of its payouts has one.
+	Collected(short [20]byte) (ln.Hash, bool)
+	// CollectedPayer is CollectedForward, whatever else the lost state may have paid for that HTLC.
+	CollectedPayer(origin []byte) bool
 }
 
 // KeptForward is a forward that we have collected, and whose offer a timeout of ours took back at a height.

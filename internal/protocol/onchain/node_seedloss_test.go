@@ -7,7 +7,6 @@ import (
 
 	"harborlane.example/spliced/internal/base/ln"
 	"harborlane.example/spliced/internal/contract/op"
-	"harborlane.example/spliced/internal/lab/openbugs"
 	"harborlane.example/spliced/internal/lab/rig"
 	"harborlane.example/spliced/internal/money/ledger"
 )
@@ -33,11 +32,12 @@ func bookedByAHubFromItsSeed(t *testing.T, payer rig.Options) ln.Sat {
 
 func TestAHubFromItsSeedBooksAForwardWhosePayerKeepsItsBackup(t *testing.T) {
 	t.Parallel()
-	require.GreaterOrEqual(t, bookedByAHubFromItsSeed(t, rig.Options{}), stake)
+	booked := bookedByAHubFromItsSeed(t, rig.Options{})
+	require.GreaterOrEqual(t, booked, stake)
+	require.Less(t, booked, 2*stake, "only one of the two closes has it")
 }
 
-func TestOpenBugAHubFromItsSeedBooksAForwardWhosePayerKeepsNoBackup(t *testing.T) {
+func TestAHubFromItsSeedBooksAForwardWhosePayerKeepsNoBackup(t *testing.T) {
 	t.Parallel()
-	booked := bookedByAHubFromItsSeed(t, rig.Options{Features: rig.Standard()})
-	openbugs.Expect(t, "seed-hub-1", booked >= stake, "a forward that the hub has paid and not collected is a loss or a possible loss", booked)
+	require.Equal(t, stake, bookedByAHubFromItsSeed(t, rig.Options{Features: rig.Standard()}))
 }

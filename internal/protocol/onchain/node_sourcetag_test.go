@@ -3,6 +3,7 @@ package onchain_test
 import (
 	"crypto/sha256"
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -278,6 +279,7 @@ func twoHTLCsInAClose(t *testing.T, refusedDelta uint32, edit func(*lnwire.PaidH
 	w.Run()
 	w.Mine(10)
 	w.Mine(520 + 2*w.window())
+	require.Equal(t, 1, strings.Count(w.hub.Log.String(), "has two payers, and the one that is charged may be the one that its payee refused; check with the payee\" hash="+p.Preimage.Hash().String()))
 	return w.status(link, p), w.status(behind, p)
 }
 

@@ -105,8 +105,22 @@ func TestAServerCannotInventTheClaimOfALostOffer(t *testing.T) {
 // The payer's channel is stale too, so nothing ties the output to a forward, and the hub cannot time it out.
 func TestARestoredHubCollectsAForwardThatOnlyTheMempoolShows(t *testing.T) {
 	t.Parallel()
-	w := newMixedTown(t, rig.Options{Alone: true}, rig.Options{}, rig.Options{Features: rig.Standard(), AnchorReserve: anchorReserve})
-	old := w.hub.Backup()
+	w := newMixedTown(t, rig.Options{Alone: true}, rig.Options{}, foreignPayee)
+	require.True(t, w.collectsFromTheMempool(w.hub.Backup()))
+}
+
+func TestARestoredHubReadsTheMempoolForTheOnlyOutputOfAPayeeThatHadNoBalance(t *testing.T) {
+	t.Parallel()
+	w := newTownWith(t, rig.Options{Alone: true}, rig.Options{})
+	payee := w.Node("penniless", foreignPayee)
+	w.Fund([]*rig.Node{payee, w.hub}, rig.Coin, rig.Coin)
+	w.payee = w.Open(w.hub, rig.Capacity, 0, payee)[0].Far
+	require.True(t, w.collectsFromTheMempool(w.hub.Backup()))
+}
+
+var foreignPayee = rig.Options{Features: rig.Standard(), AnchorReserve: anchorReserve}
+
+func (w *town) collectsFromTheMempool(old rig.Disk) bool {
 	p, _ := w.hold(stake)
 	w.Advance(3 * time.Second)
 	offer, incoming := w.outputOf(w.payee.Commitments()[0].Tx, stake), w.outputOf(w.payer.Commitments()[0].Tx, lastOffer(w.payer).Amount.Sat())
@@ -118,7 +132,7 @@ func TestARestoredHubCollectsAForwardThatOnlyTheMempoolShows(t *testing.T) {
 	w.payee.Wire.Cut()
 	p.Settle()
 	w.mineUntil(700, func() bool { w.Advance(20 * time.Second); return w.minedTaker(incoming) != nil })
-	require.Nil(t, w.minedTaker(offer))
+	require.Nil(w.t, w.minedTaker(offer))
 	_, claimed := bolt3.PreimageIn(w.minedTaker(incoming).TxIn[0].Witness)
-	require.True(t, claimed)
+	return claimed
 }

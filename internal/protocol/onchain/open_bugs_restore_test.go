@@ -1,6 +1,7 @@
 package onchain_test
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -144,6 +145,7 @@ func TestOpenBugARestoredHubKeepsAForwardThatItsLostTimeoutTakesBackIfThePayeeGi
 		l.force(l.timeout)
 		balances := l.repaid()
 		require.Equal(t, op.PaymentSucceeded, l.status(l.payer, l.payment))
+		require.Equal(t, len(balances) == 0, strings.Contains(l.payee.Far.View().Alarm, l.payment.Preimage.Hash().String()), "what is not repaid has an alarm")
 		return len(balances) > 0
 	}
 	require.True(t, repays(func(*rig.End) {}), "a payee that gives its terms")

@@ -208,10 +208,14 @@ type Status struct {
 	Ambiguous ln.Sat `cbor:"31,keyasint,omitzero"`
 	// Unexplained adds up the unspent outputs of a revoked commitment that the penalty history lacks.
 	Unexplained ln.Sat `cbor:"32,keyasint,omitzero"`
+	// Uncollected adds up what the peer of a channel that the disk lacks has claimed, and no payer has been found for.
+	Uncollected ln.Sat `cbor:"33,keyasint,omitzero"`
+	// MayHaveKept is the hash of an offer that has timed out, and is not known to be owed though a payer has paid for that hash.
+	MayHaveKept ln.Hash `cbor:"34,keyasint,omitzero"`
 }
 
 // PossibleLoss is the most that the close can have cost us beyond its known losses and fees.
-func (s *Status) PossibleLoss() ln.Sat { return s.Unaccounted + s.Ambiguous }
+func (s *Status) PossibleLoss() ln.Sat { return s.Unaccounted + s.Ambiguous + s.Uncollected }
 
 func (t *pass) status() Status {
 	s, closed := &t.state, &t.state.Close
@@ -245,7 +249,7 @@ func (t *pass) status() Status {
 		}
 	}
 	status.Unaccounted, status.Ambiguous = t.unaccounted()
-	status.Unexplained = t.unexplainedByHistory()
+	status.Unexplained, status.Uncollected, status.MayHaveKept = t.unexplainedByHistory(), t.uncollected(), t.mayHaveKept()
 	status.Settled = t.final(last) && (closed.Kind != Lost || len(s.Outputs) > 0 || s.lostEnd() != nil)
 	for i, h := range t.snap.HTLCs {
 		status.Settled = status.Settled && (!h.Offered || s.HTLCs[i].Reported || s.HTLCs[i].Undecided)
@@ -254,7 +258,7 @@ func (t *pass) status() Status {
 		t.noteLeft()
 	}
 	status.Finished = status.Settled && !t.lostSplice() && chain.Depth(max(last, lastSpend), t.Height) >= ForgetDepth && len(s.Coins) == 0 && s.Asking == 0 &&
-		!t.awaitsWord() || t.foundNothing()
+		!t.awaitsWord() && !t.mayYetPunish() || t.foundNothing()
 	return status
 }
 
@@ -273,6 +277,17 @@ func (s *state) leave(o *output) {
 	}
 }
 
+// mayYetPunish reports whether a cheat has left a delayed refund unspent that lower fees would let us punish.
+func (t *pass) mayYetPunish() bool {
+	return slices.ContainsFunc(t.state.Outputs, func(o output) bool {
+		if o.SpentAt != 0 || !t.cheatRefunds(&o) {
+			return false
+		}
+		p := t.path(&o)
+		return p != nil && t.pays(ln.MinFeeRate, &o, p)
+	})
+}
+
 // awaitsWord reports whether the two ends may yet have to tell each other what became of an HTLC, or how to spend it.
 func (t *pass) awaitsWord() bool {
 	if t.reached(t.state.Close.Height + wordPatience) {
@@ -284,7 +299,7 @@ func (t *pass) awaitsWord() bool {
 			return true
 		}
 	}
-	return t.mayBeAsked() || t.foundMayHoldHTLC() || t.mayYetKeep()
+	return t.mayBeAsked() || t.foundMayHoldHTLC() || t.mayYetKeep() || t.awaitsPayer()
 }
 
 // pays reports whether an output is worth a transaction of its own, at some rate.
@@ -313,10 +328,10 @@ func (t *pass) abandonAt(o *output, p *path) int32 {
 // leftAt is abandonAt, unless the market falls.
 func (t *pass) leftAt(o *output, p *path) int32 {
 	switch {
-	case p != nil && t.pays(feebump.CalmRate, o, p), t.cheatRefunds(o) && (p == nil || t.pays(ln.MinFeeRate, o, p)):
-		return claim.NoDeadline
-	case t.cheatRefunds(o): // No fall in fees would make it worth a penalty of its own.
+	case t.cheatRefunds(o) && p != nil: // Not even the last resort has paid for its penalty by then.
 		return o.At + int32(o.Terms.RefundDelay)
+	case t.cheatRefunds(o), p != nil && t.pays(feebump.CalmRate, o, p):
+		return claim.NoDeadline
 	case p != nil && t.pays(ln.MinFeeRate, o, p):
 		return max(p.From(o.At), t.waitingSince(o.OutPoint)) + patience
 	case p != nil:

@@ -37,6 +37,7 @@ func (c *Monitor) payersMayBeOpen() bool {
 
 // lostOffers is their part of Contested. Unless a forward is in doubt here, it is empty
 // for a commitment that anybody could have made, and for a lone output that is probably the peer's balance: a restored hub has thousands of those.
+// The reserve lets no peer spend its balance down to dust, so only one that had none in the snapshot can lack that output.
 func (c *Monitor) lostOffers() (outpoints []wire.OutPoint) {
 	s := &c.state
 	if !c.payersMayBeOpen() {
@@ -48,7 +49,7 @@ func (c *Monitor) lostOffers() (outpoints []wire.OutPoint) {
 			outpoints, readable = append(outpoints, o.OutPoint), readable || c.unreadAt(o).Terms != nil
 		}
 	}
-	if readable || c.snap.Found == nil && len(outpoints) > 1 {
+	if readable || c.snap.Found == nil && (len(outpoints) > 1 || c.snap.Them.Trims(c.snap.Ours.ToThem)) {
 		return outpoints
 	}
 	for i := range c.snap.HTLCs {

@@ -12,6 +12,7 @@ import (
 	"harborlane.example/spliced/internal/keeper/vault/postgres"
 	"harborlane.example/spliced/internal/keeper/vault/postgres/postgrestest"
 	"harborlane.example/spliced/internal/keeper/vault/vaulttest"
+	"harborlane.example/spliced/internal/lab/openbugs"
 )
 
 // check is a front's, with its deadline.
@@ -71,6 +72,15 @@ func TestAFrontFollowsAFailoverHoweverTheOldPrimaryFails(t *testing.T) {
 }
 
 func TestAYoungFrontThatIsDownAtAPromotionHidesNoLoss(t *testing.T) {
+	require.True(t, declaresAYoungFrontsLoss(t, false))
+}
+
+func TestOpenBugAFrontThatIsCutOffWithAStandbyVouchesForIt(t *testing.T) {
+	openbugs.Expect(t, "roll-14", declaresAYoungFrontsLoss(t, true), "a failover that loses a write declares a rollback")
+}
+
+// declaresAYoungFrontsLoss promotes a standby that lacks all of a front's run. cutOff keeps the older front from the primary meanwhile.
+func declaresAYoungFrontsLoss(t *testing.T, cutOff bool) bool {
 	t.Parallel()
 	primary := postgrestest.Start(t)
 	standby := primary.Standby(true)
@@ -84,13 +94,17 @@ func TestAYoungFrontThatIsDownAtAPromotionHidesNoLoss(t *testing.T) {
 	ctx, opened := context.WithCancel(t.Context())
 	var checking sync.WaitGroup
 	checking.Go(func() {
-		for ; ctx.Err() == nil; time.Sleep(10 * time.Millisecond) {
+		for ; ctx.Err() == nil && !cutOff; time.Sleep(10 * time.Millisecond) {
 			if primary.Holds(`select exists (select from vault_counters where counter = 0 and count > 1 and run <> '` + old.Witnessed().Run + `')`) {
 				_ = check(t, old)
 			}
 		}
 	})
-	young := open(t, postgres.Config{IntroduceWithin: time.Hour}, primary)
+	patience := time.Hour
+	if cutOff {
+		patience = time.Millisecond
+	}
+	young := open(t, postgres.Config{IntroduceWithin: patience}, primary)
 	opened()
 	checking.Wait()
 	served := wallet.Service
@@ -100,5 +114,5 @@ func TestAYoungFrontThatIsDownAtAPromotionHidesNoLoss(t *testing.T) {
 	standby.Launch()
 	standby.Promote()
 	wallet.Service = served
-	require.True(t, headOnceBack(wallet).RolledBack)
+	return headOnceBack(wallet).RolledBack
 }

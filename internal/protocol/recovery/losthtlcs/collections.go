@@ -64,10 +64,21 @@ func (rec *Recovery) Awaits(channel ln.ShortID, id uint64, hash ln.Hash) bool {
 
 // CollectedForward implements onchain.Collections.
 func (rec *Recovery) CollectedForward(origin []byte, hash ln.Hash) bool {
-	in := htlc.Upstream(origin)
 	// The lost state may have replaced a relay's part by another, which would have a payout.
 	replaced := !htlc.IsPlainForward(origin) && rec.HasPayout(hash)
-	return !replaced && rec.collections[switchkit.IncomingID{Channel: in.Channel, ID: in.HTLC}] > 0
+	return !replaced && rec.CollectedPayer(origin)
+}
+
+// CollectedPayer implements onchain.Collections.
+func (rec *Recovery) CollectedPayer(origin []byte) bool {
+	in := htlc.Upstream(origin)
+	return rec.collections[switchkit.IncomingID{Channel: in.Channel, ID: in.HTLC}] > 0
+}
+
+// Collected implements onchain.Collections.
+func (rec *Recovery) Collected(short [20]byte) (ln.Hash, bool) {
+	hash := rec.lost.byShortHash[short]
+	return hash, slices.ContainsFunc(rec.lost.byHash[hash], func(f *lostForward) bool { return rec.collections[f.Payer] > 0 })
 }
 
 // CollectedPayouts implements onchain.Collections.

@@ -195,9 +195,26 @@ func (rec *Recovery) matchLostPayer(p *lostPayer) {
 	if i := slices.IndexFunc(all, func(f *lostForward) bool { return f.chose(p.HTLC) }); i >= 0 {
 		rec.announceChoice(all[i])
 	} else if !rec.choose(all, p) {
+		rec.reportRival(all, p)
 		return
 	}
 	rec.repeatPreimage(p.HTLC, &all[0].Preimage)
+}
+
+// reportRival takes an HTLC that has got no payout. If it would have suited one that another has, nothing may show which of them was forwarded.
+func (rec *Recovery) reportRival(all []*lostForward, p *lostPayer) {
+	i := slices.IndexFunc(all, func(f *lostForward) bool {
+		return !f.Known && f.Payer != switchkit.IncomingID{} && f.allows(p.candidate()) && rec.fits(p.Amount, f.Amount)
+	})
+	if i < 0 || rec.lost.rivalled[p.Hash] {
+		return
+	}
+	if rec.lost.rivalled == nil {
+		rec.lost.rivalled = map[ln.Hash]bool{}
+	}
+	rec.lost.rivalled[p.Hash] = true
+	rec.shard.Log.Error("a lost forward has two payers, and the one that is charged may be the one that its payee refused; check with the payee",
+		"hash", p.Hash, "charged_channel", all[i].Payer.Channel, "other_channel", p.HTLC.Channel)
 }
 
 func (rec *Recovery) choose(all []*lostForward, p *lostPayer) bool {

@@ -10,6 +10,7 @@ import (
 	"harborlane.example/spliced/internal/base/ln"
 	"harborlane.example/spliced/internal/contract/htlc"
 	"harborlane.example/spliced/internal/contract/keyspace"
+	"harborlane.example/spliced/internal/crypto/hashes"
 	"harborlane.example/spliced/internal/protocol/onchain"
 	"harborlane.example/spliced/internal/protocol/switchkit"
 )
@@ -55,10 +56,14 @@ type lostForwards struct {
 	// listed has the first of them, as the closes take them.
 	listed []onchain.LostForward
 	byHash map[ln.Hash][]*lostForward
+	// byShortHash has the keys of that by their RIPEMD-160.
+	byShortHash map[[20]byte]ln.Hash
 	// changes counts the savings.
 	changes uint64
 	// waiting has the height at which each incoming HTLC was first offered.
 	waiting map[switchkit.IncomingID]int32
+	// rivalled has the hashes whose second payer has been logged.
+	rivalled map[ln.Hash]bool
 }
 
 // key tells a claim from the others that have its hash: by its Nonce, or for one of format 6 by its place among those.
@@ -104,10 +109,10 @@ func (rec *Recovery) loadLostForwards() {
 func (l *lostForwards) add(f *lostForward) {
 	l.all = append(l.all, f)
 	if l.byHash == nil {
-		l.byHash = map[ln.Hash][]*lostForward{}
+		l.byHash, l.byShortHash = map[ln.Hash][]*lostForward{}, map[[20]byte]ln.Hash{}
 	}
 	hash := f.Preimage.Hash()
-	l.byHash[hash] = append(l.byHash[hash], f)
+	l.byHash[hash], l.byShortHash[hashes.RIPEMD160(hash)] = append(l.byHash[hash], f), hash
 }
 
 // maxTold is where the list stops taking the payouts that nobody seeks and no block shows. Those cost a peer nothing
