@@ -31,7 +31,7 @@ An introduction node holds each failure for up to a second, at random. That blur
 ## An offer needs no row
 
 An offer's id is a MAC of its idempotency key, and is its `offer_metadata`. Its signing key is a MAC of all its other terms. A request repeats the offer, so the phone derives the key again, and answers only if it gets the same offer.
-That covers altered terms and a restore from the seed at once. The row only lists the offer and says that it is withdrawn, so a restore from the seed brings a withdrawn offer back until it is withdrawn again.
+That covers altered terms and a restore from the seed at once. The row only lists the offer and says that it is withdrawn, so [the hub keeps a list of those](bugs/roll-17-a-withdrawn-offer-comes-back.md) for a restore.
 
 An invoice's terms are the `path_id` of its payment path, and its preimage is a MAC of that. No other seal is needed: forged terms lead to a hash that nobody was given.
 The row is made when a part, a price or an offer of a splice first shows the onion. An unpaid row goes after five minutes, and a later payment makes it again. The payer's key was left out of the terms, since nothing shows it and a path must fit a trampoline's onion.

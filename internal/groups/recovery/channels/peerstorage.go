@@ -8,6 +8,7 @@ import (
 	"harborlane.example/spliced/internal/base/ln"
 	"harborlane.example/spliced/internal/bolt/lnwire"
 	"harborlane.example/spliced/internal/contract/keyspace"
+	"harborlane.example/spliced/internal/contract/op"
 	"harborlane.example/spliced/internal/groups/shard/service"
 	"harborlane.example/spliced/internal/money/recovery"
 	"harborlane.example/spliced/internal/protocol/onchain"
@@ -20,12 +21,16 @@ type peerStorage struct {
 	untold *untoldPreimages
 	// deferred and repeating hold the peers whose blobs need a look at each block.
 	deferred, repeating []*Peer
+	// withdrawn has the offers that each backup must name.
+	withdrawn []op.OfferID
 }
 
 func (s *peerStorage) start(r *service.Registry) {
 	service.OnMessage(r, func(from ln.NodeID, m *lnwire.PeerStorage) { s.keepBlob(s.Peer(from), m.Blob) })
 	service.OnMessage(r, func(from ln.NodeID, m *lnwire.PeerStorageRetrieval) { s.retrieved(s.Peer(from), m.Blob) })
 	r.OnBlock(s.reviewBlobs)
+	service.OnEvent(r, s.backUpWithdrawn)
+	s.loadWithdrawn()
 }
 
 const (
@@ -56,7 +61,8 @@ type custody struct {
 	// changed says that the next write must bring a new blob, and due that this must not wait for other messages.
 	changed, due bool
 	// descent is that of the device which made the backup, if it was restored from a vault.
-	descent recovery.Descent
+	descent   recovery.Descent
+	withdrawn []op.OfferID
 	// repeatAt, if set, is the height from which held is to be sent again.
 	repeatAt int32
 }
@@ -194,6 +200,7 @@ func (s *peerStorage) retrieved(r *Peer, blob []byte) {
 	s.lost.learnOfLost(r, r.custody.held)
 	s.recallPoints(r)
 	s.untold.recall(r)
+	s.recallWithdrawn(r)
 }
 
 // backUp has the peer hold a channel's backup. It only ever adds to what the peer has given back, so a
@@ -216,7 +223,7 @@ func (s *peerStorage) backUp(e *Channel) {
 			}
 		}
 	}
-	if (added || s.owesDescent(r)) && r.Conn().Init.Has(lnwire.ProvideStorage) {
+	if (added || s.owesDescent(r) || s.owesWithdrawn(r)) && r.Conn().Init.Has(lnwire.ProvideStorage) {
 		r.custody = custody{known: true, held: r.trimBackups(held), points: r.custody.points, hints: r.custody.hints, untold: r.custody.untold}
 		if len(held) > maxBackups/2 {
 			r.custody.points, r.custody.hints, r.custody.untold = nil, nil, nil
@@ -228,7 +235,7 @@ func (s *peerStorage) backUp(e *Channel) {
 }
 
 func (s *peerStorage) sealBackups(r *Peer) []byte {
-	r.custody.descent, r.custody.changed, r.custody.due = nil, false, false
+	r.custody.descent, r.custody.withdrawn, r.custody.changed, r.custody.due = nil, s.withdrawn, false, false
 	if s.Descent.Inherited() && len(r.custody.held) <= maxBackups/2 {
 		r.custody.descent = s.Descent
 	}

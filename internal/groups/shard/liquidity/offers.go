@@ -1,7 +1,6 @@
 package liquidity
 
 import (
-	"cmp"
 	"slices"
 
 	"github.com/btcsuite/btcd/chainhash/v2"
@@ -14,6 +13,7 @@ import (
 	"harborlane.example/spliced/internal/contract/keyspace"
 	"harborlane.example/spliced/internal/contract/op"
 	"harborlane.example/spliced/internal/crypto/curve"
+	"harborlane.example/spliced/internal/groups/shard/service"
 )
 
 // This file has a wallet's BOLT 12 offers. All that is secret about one follows from the seed and its text, so it outlasts
@@ -37,8 +37,11 @@ func (s *acceptor) storedOffer(id op.OfferID) *op.Offer {
 	return nil
 }
 
+// isRecalled reports whether a row comes from a peer's backup, and so has only the id of a withdrawn offer.
+func isRecalled(row *op.Offer) bool { return row != nil && row.Text == "" }
+
 func (s *acceptor) listOffers(*op.ListOffers) *op.Offers {
-	all := group.All[op.Offer](s.env, []byte(keyspace.Offers))
+	all := slices.DeleteFunc(group.All[op.Offer](s.env, []byte(keyspace.Offers)), isRecalled)
 	slices.SortStableFunc(all, func(a, b *op.Offer) int { return b.Created.Compare(a.Created) })
 	return &op.Offers{Offers: all}
 }
@@ -48,6 +51,8 @@ func (s *acceptor) createOffer(r *op.CreateOffer) any {
 	id, hub := op.OfferID(secret[:]), s.invoices.Receiving().Hub
 	old, order := s.storedOffer(id), s.placedWith(hub)
 	switch {
+	case isRecalled(old):
+		return &op.Error{Code: op.Conflict, Field: "idempotency_key", Message: "is that of an offer which was withdrawn before a restore"}
 	case old != nil && (old.Amount != r.Amount || old.Description != r.Description || !old.Expires.Equal(r.Expires)):
 		return &op.Error{Code: op.Conflict, Field: "idempotency_key", Message: "another offer has this key"}
 	case old != nil:
@@ -135,7 +140,9 @@ func (s *acceptor) withdrawOffer(r *op.WithdrawOffer) any {
 		if _, ours := s.keyOf(offer); !ours {
 			return errNoOffer
 		}
-		row = cmp.Or(s.storedOffer(op.OfferID(offer.Metadata)), s.rowOf(offer))
+		if row = s.storedOffer(op.OfferID(offer.Metadata)); row == nil || isRecalled(row) {
+			row = s.rowOf(offer)
+		}
 		if row.Text != s.rowOf(offer).Text {
 			return &op.Error{Code: op.Conflict, Field: "offer", Message: "is from before a restore, and a later offer has its key; withdrawing that one by its id withdraws both"}
 		}
@@ -145,5 +152,6 @@ func (s *acceptor) withdrawOffer(r *op.WithdrawOffer) any {
 	}
 	row.Withdrawn = true
 	s.env.Put(offerKey(row.ID), codec.Marshal(row))
+	s.env.Post(service.OfferWithdrawn{})
 	return row
 }
