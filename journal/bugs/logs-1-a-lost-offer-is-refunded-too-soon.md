@@ -35,7 +35,9 @@ The lead named only outputs that the hub can time out. A payee that gives no ter
 
 **A lone output** was therefore still lost, if the payee gave no point and the payer's channel was stale too. But the reserve lets no peer spend its balance down to dust. So the output can be an HTLC only if the backup shows that peer with no balance, and those few are now read.
 
-**What is left** is the lone output of a channel that is younger than the backup (`TestOpenBugTheMempoolIsNotReadForTheOnlyOutputOfAYoungerChannel`). Nothing shows that peer's balance, and after a restore from the seed every close is of this kind.
-To read them all would be thousands of looks every 15 s, at the server that the claims need. Such a payee must also be of another implementation, or stay away.
+**A younger channel.** The test of that showed a wider hole. The close of a channel that the backup lacks was never read without the payee's point, since anybody can pay us in the shape of a commitment. A node that knows of its restore now reads those too.
+
+**What is left** is a lone output after a restore from the seed (`TestOpenBugAHubFromItsSeedReadsNoMempoolForTheOnlyOutputOfAClose`). Nothing shows that peer's balance, and nearly every close then looks the same.
+To read them all would be thousands of looks every 15 s, at the server that the claims need. Such a payee must also give no point.
 
 **Tests** are in `node_unminedclaims_test.go`. All but the one with a forged claim fail without the fix. The simulator has no new rule for it.

@@ -143,6 +143,7 @@ func (r *resolver) startMonitor(saved []byte) {
 		Ring: env.Ring, Curve: env.Curve, Tip: func() int32 { return max(env.Height, env.Tip) }, Past: r.past, Limits: r.c.limits,
 		LostForwards: env.LostForwards, Timeouts: env.Timeouts, Collections: env.Collections, Matching: &env.Matching,
 		MayFail: func() bool { return r.c.takeTurn(1) }, OnlyNamed: r.c.Opening.onlyNamed,
+		Restored: func() bool { return env.FromSeed || env.Trust.Rollbacks > 0 || env.Trust.Proved != 0 }, FromSeed: env.FromSeed,
 	}, r.frozen, saved)
 }
 

@@ -54,6 +54,9 @@ type Config struct {
 	Matching *Matching
 	// MayFail, if set, is asked before each Outcome with no preimage. After a refusal the caller must Act again soon.
 	MayFail func() bool
+	// Restored, if set, reports whether the node is known to have lost records. FromSeed says that it has lost all.
+	Restored func() bool
+	FromSeed bool
 	// OnlyNamed, if set, reports whether the funding is only an outpoint that the peer has named. No spend of it is then a close.
 	OnlyNamed func() bool
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/btcsuite/btcd/wire/v2"
 	"github.com/stretchr/testify/require"
 
+	"harborlane.example/spliced/internal/base/ln"
 	"harborlane.example/spliced/internal/bolt/bolt3"
 	"harborlane.example/spliced/internal/chain"
 	"harborlane.example/spliced/internal/contract/op"
@@ -106,27 +107,58 @@ func TestAServerCannotInventTheClaimOfALostOffer(t *testing.T) {
 func TestARestoredHubCollectsAForwardThatOnlyTheMempoolShows(t *testing.T) {
 	t.Parallel()
 	w := newMixedTown(t, rig.Options{Alone: true}, rig.Options{}, foreignPayee)
-	require.True(t, w.collectsFromTheMempool(w.hub.Backup()))
+	require.True(t, w.collectsFromTheMempool(w.hub.Backup(), w.Heal))
 }
 
-func TestARestoredHubReadsTheMempoolForTheOnlyOutputOfAPayeeThatHadNoBalance(t *testing.T) {
+func TestARestoredHubReadsTheMempoolForAPayeeThatGivesNoPoint(t *testing.T) {
 	t.Parallel()
-	w := newTownWith(t, rig.Options{Alone: true}, rig.Options{})
-	payee := w.Node("penniless", foreignPayee)
-	w.Fund([]*rig.Node{payee, w.hub}, rig.Coin, rig.Coin)
-	w.payee = w.Open(w.hub, rig.Capacity, 0, payee)[0].Far
-	require.True(t, w.collectsFromTheMempool(w.hub.Backup()))
+	for name, scene := range map[string]struct {
+		balance       ln.Sat
+		younger, seed bool
+	}{
+		"it had no balance":                       {},
+		"its channel is younger":                  {balance: 100_000, younger: true},
+		"a younger channel gives it no balance":   {younger: true},
+		"it has a balance with a hub from a seed": {balance: 100_000, seed: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			w := newTownWith(t, rig.Options{Alone: true}, rig.Options{})
+			old := w.hub.Backup()
+			if w.openToForeignPayee(scene.balance); !scene.younger {
+				old = w.hub.Backup()
+			}
+			require.True(t, w.collectsFromTheMempool(old, func() {
+				if scene.seed {
+					w.hub.RestoreSeed(1)
+				}
+				w.closeInSilence()
+			}))
+		})
+	}
+}
+
+func (w *town) openToForeignPayee(balance ln.Sat) {
+	payee := w.Node("foreign", foreignPayee)
+	w.Fund([]*rig.Node{payee}, rig.Coin, rig.Coin)
+	w.payee = w.Open(w.hub, rig.Capacity, balance.Msat(), payee)[0].Far
+}
+
+// closeInSilence has the payee close, and give no point.
+func (w *town) closeInSilence() {
+	w.closeUnheard(w.payee)
+	w.payer.Wire.Connect()
 }
 
 var foreignPayee = rig.Options{Features: rig.Standard(), AnchorReserve: anchorReserve}
 
-func (w *town) collectsFromTheMempool(old rig.Disk) bool {
+func (w *town) collectsFromTheMempool(old rig.Disk, afterRestore func()) bool {
 	p, _ := w.hold(stake)
 	w.Advance(3 * time.Second)
 	offer, incoming := w.outputOf(w.payee.Commitments()[0].Tx, stake), w.outputOf(w.payer.Commitments()[0].Tx, lastOffer(w.payer).Amount.Sat())
 	w.Chain.Hold(offer)
 	w.hub.RollBack(old)
-	w.Heal()
+	afterRestore()
 	w.Advance(time.Minute)
 	w.Mine(3)
 	w.payee.Wire.Cut()

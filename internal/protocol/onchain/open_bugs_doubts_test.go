@@ -67,13 +67,15 @@ func TestOpenBugALostForwardThatWasDustHasNoRowIfItsPeersAreForeign(t *testing.T
 	openbugs.Expect(t, "unlisted-37", loss != 0, "a forward that was paid and not collected has a row", loss)
 }
 
-func TestOpenBugTheMempoolIsNotReadForTheOnlyOutputOfAYoungerChannel(t *testing.T) {
+func TestOpenBugAHubFromItsSeedReadsNoMempoolForTheOnlyOutputOfAClose(t *testing.T) {
 	t.Parallel()
 	w := newTownWith(t, rig.Options{Alone: true}, rig.Options{})
-	payee, old := w.Node("penniless", foreignPayee), w.hub.Backup()
-	w.Fund([]*rig.Node{payee}, rig.Coin, rig.Coin)
-	w.payee = w.Open(w.hub, rig.Capacity, 0, payee)[0].Far
-	openbugs.Expect(t, "logs-1", w.collectsFromTheMempool(old), "the hub collects a forward that its payee has claimed")
+	w.openToForeignPayee(0)
+	collected := w.collectsFromTheMempool(w.hub.Backup(), func() {
+		w.hub.RestoreSeed(1)
+		w.closeInSilence()
+	})
+	openbugs.Expect(t, "logs-1", collected, "the hub collects a forward that its payee has claimed")
 }
 
 // The payee's word is all that shows the payout, and a word costs nothing to make up.

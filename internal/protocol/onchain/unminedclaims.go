@@ -35,9 +35,17 @@ func (c *Monitor) payersMayBeOpen() bool {
 	return u != nil && (c.cfg.Tip == nil || c.cfg.Tip() <= u.At+maxExpiryGap)
 }
 
-// lostOffers is their part of Contested. Unless a forward is in doubt here, it is empty
-// for a commitment that anybody could have made, and for a lone output that is probably the peer's balance: a restored hub has thousands of those.
-// The reserve lets no peer spend its balance down to dust, so only one that had none in the snapshot can lack that output.
+// mayHoldOffers reports whether that many outputs, which nothing explains, are worth the looks. A lone one is nearly always the
+// peer's balance, and a restored hub has thousands of those.
+func (c *Monitor) mayHoldOffers(count int) bool {
+	if c.snap.Found == nil { // The reserve lets no peer spend its balance down to dust.
+		return count > 1 || c.snap.Them.Trims(c.snap.Ours.ToThem)
+	}
+	// Anybody could have made the commitment. After a restore from a backup, few are of this kind.
+	return c.cfg.Restored != nil && c.cfg.Restored() && (count > 1 || !c.cfg.FromSeed)
+}
+
+// lostOffers is their part of Contested.
 func (c *Monitor) lostOffers() (outpoints []wire.OutPoint) {
 	s := &c.state
 	if !c.payersMayBeOpen() {
@@ -49,7 +57,7 @@ func (c *Monitor) lostOffers() (outpoints []wire.OutPoint) {
 			outpoints, readable = append(outpoints, o.OutPoint), readable || c.unreadAt(o).Terms != nil
 		}
 	}
-	if readable || c.snap.Found == nil && (len(outpoints) > 1 || c.snap.Them.Trims(c.snap.Ours.ToThem)) {
+	if readable || c.mayHoldOffers(len(outpoints)) {
 		return outpoints
 	}
 	for i := range c.snap.HTLCs {
