@@ -455,7 +455,7 @@ func TestThePenaltyOnADelayedRefundIsNeverGivenUp(t *testing.T) {
 	old, amounts := w.revokeDelayed(3, 1000)
 	w.Chain.SetFeeRate(ln.SatPerVByte(50))
 	w.mineTo(w.mineOn(old[0]) + 2300)
-	require.NotEqual(t, op.ChannelClosed, w.payer.Far.View().Status)
+	require.Nil(t, w.minedTaker(w.outputOf(old[0].Tx, amounts[0])))
 	w.Chain.SetFeeRate(ln.MinFeeRate)
 	w.Mine(1 + chain.FinalDepth)
 	w.requirePunished(w.outputOf(old[0].Tx, amounts[0]))
