@@ -12,4 +12,7 @@ A payment that has no stored invoice, which means a keysend or one for an offer,
 **Cost.** `ListAuditLog` lacks those refusals and repeats. A hub's refund waits until the wallet has room.
 
 **What is left** (`TestOpenBugRowsThatAFullWalletStillTakesDetachIt`). Whatever a full wallet must still do adds rows: withdrawals, closes, and the penalty history of any HTLC above dust that a peer offers, even if it is failed.
-So does each call of a named token, which the control group records before it may begin. `PruneHistory` attaches such a wallet again.
+`PruneHistory` attaches such a wallet again.
+
+**Named tokens,** mended later. The control group recorded and charged each of their calls before it could be refused. Now a payment's or an invoice's call on a full wallet skips that, and runs in a context in which it can only repeat an earlier one. So it cannot pass its token's limit if the vault gains room meanwhile.
+`TestAFullWalletRecordsNoRefusedCallOfANamedToken` shows it.

@@ -12,3 +12,10 @@ An operator who renews a token sends the same call as one who has been robbed, a
 **Cost.** Named tokens must be made again after an override. A bump can take a token past its limit, which then refuses its next calls. Both need format 8.
 
 **Test.** `TestAnOverrideEndsTheTokensFromBeforeItAndAMoveDoesNot`, `TestEveryLaterAppIsToldOfAnOverride`, `TestAnUnaskedBumpCountsTowardItsTokensLimit`, `TestMetricsAndPage`.
+
+## A splice that was queued in format 8
+
+A revocation now cancels a token's splices, which it finds by their outflows. 0.5.0 stored none for a token with no limit, and no owner in the key, so those were missed.
+Listing every splice that has no owner would have named all of the admin's too. But the audit log says who asked, so a revocation looks there around the date of each such unfinished splice (`api/revoke.go`).
+It reads up to four minutes of the log for each, and no record twice. A splice whose record has been pruned is still missed.
+`TestARevocationCancelsASpliceThatWasQueuedInFormat8` queues one on the released program.

@@ -58,14 +58,20 @@ func audited(v *visit, n *node.Node, method string, request proto.Message) *audi
 	}}
 }
 
-// begin makes only a named token's call wait for the control group, which may refuse it.
-func (c *auditedCall) begin(ctx context.Context, named *op.Token) (err error) {
-	if named == nil {
-		if c.onlyLogged = slices.Contains(makesHistory, c.Method) && c.node.VaultStatus().Full; !c.onlyLogged {
-			c.node.AuditSpool().Add(c.AuditRecord)
-		}
-		return nil
+// begin returns the context in which the call goes on. One that gets no record or charge can begin nothing in that.
+func (c *auditedCall) begin(ctx context.Context, named *op.Token) (context.Context, error) {
+	switch c.onlyLogged = slices.Contains(makesHistory, c.Method) && c.node.VaultStatus().Full; {
+	case c.onlyLogged:
+		return node.AsIfFull(ctx), nil
+	case named == nil:
+		c.node.AuditSpool().Add(c.AuditRecord)
+		return ctx, nil
 	}
+	return ctx, c.beginNamed(ctx, named)
+}
+
+// beginNamed waits for the control group, which may refuse the call.
+func (c *auditedCall) beginNamed(ctx context.Context, named *op.Token) (err error) {
 	begin := &op.BeginCall{Nonce: named.Nonce}
 	switch {
 	case !named.Unlimited && classOf(c.Method) != spendsNothing:

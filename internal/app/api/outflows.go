@@ -147,6 +147,10 @@ func spliceEnded(o *op.Outflow, all *op.Splices) bool {
 		}
 	}
 	return !slices.ContainsFunc(all.Splices, func(s op.Splice) bool {
-		return s.Key == o.Key && (s.Status == op.SpliceQueued || s.Status == op.SpliceNegotiating || s.Status == op.SplicePending)
+		return s.Key == o.Key && unfinished(s)
 	})
+}
+
+func unfinished(s op.Splice) bool {
+	return s.Status == op.SpliceQueued || s.Status == op.SpliceNegotiating || s.Status == op.SplicePending
 }

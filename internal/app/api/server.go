@@ -142,10 +142,12 @@ func (g *guard) call(ctx context.Context, request connect.AnyRequest, next conne
 	}
 	if err == nil {
 		response, err = inHistory(ctx, g.node, request.Any(), func(ctx context.Context) (connect.AnyResponse, error) {
-			if record != nil {
-				if err := record.begin(ctx, named); err != nil {
-					return nil, err
-				}
+			if record == nil {
+				return next(ctx, request)
+			}
+			ctx, err := record.begin(ctx, named)
+			if err != nil {
+				return nil, err
 			}
 			return next(ctx, request)
 		})

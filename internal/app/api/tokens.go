@@ -109,7 +109,7 @@ func Methods() protoreflect.MethodDescriptors {
 }
 
 func (s *service) RevokeToken(ctx context.Context, r *pb.RevokeTokenRequest) (*pb.RevokeTokenResponse, error) {
-	return ask(ctx, s.parser(), s.node.RevokeToken, &op.RevokeToken{Name: strings.TrimSpace(r.Name)}, func(r *node.Revocation) *pb.RevokeTokenResponse {
+	return ask(ctx, s.parser(), s.revoke, &op.RevokeToken{Name: strings.TrimSpace(r.Name)}, func(r *node.Revocation) *pb.RevokeTokenResponse {
 		return &pb.RevokeTokenResponse{Token: s.tokenView(r.Token), Cancelled: each(r.Cancelled, spliceView), Uncancelled: each(r.Uncancelled, spliceView)}
 	})
 }

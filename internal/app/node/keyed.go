@@ -15,6 +15,7 @@ import (
 	"harborlane.example/spliced/internal/contract/migrate"
 	"harborlane.example/spliced/internal/contract/op"
 	"harborlane.example/spliced/internal/groupkit/refusal"
+	"harborlane.example/spliced/internal/keeper/shipping"
 )
 
 // NewKey returns an idempotency key that nobody has used.
@@ -101,6 +102,13 @@ func unheard(err error) error {
 	return err
 }
 
+type barredKey struct{}
+
+// AsIfFull returns the context for a call that begins no keyed request, even if the vault has room by then. It may repeat one.
+func AsIfFull(ctx context.Context) context.Context {
+	return context.WithValue(ctx, barredKey{}, shipping.ErrFull)
+}
+
 // callKeyed is call for a request with a key, whose call arrived at the given time. obstacle is what went wrong in
 // preparing it, if anything. The group has the last word even then: the key may be done, or another call under way.
 func callKeyed[A any](ctx context.Context, n *Node, arrived time.Time, to group.Index, request any, obstacle error) (*A, error) {
@@ -113,7 +121,8 @@ func callKeyedUntil[A any](ctx context.Context, n *Node, arrived, until time.Tim
 	if obstacle != nil && !ok {
 		return nil, obstacle
 	}
-	why = cmp.Or(EndedHistory(ctx), why)
+	barred, _ := ctx.Value(barredKey{}).(*op.Error)
+	why = cmp.Or(EndedHistory(ctx), barred, why)
 	c := n.refusals.Begin(request, arrived, why)
 	c.Expire(until)
 	if refusals, named := refusal.Attempt(ctx); named {

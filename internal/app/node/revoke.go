@@ -30,10 +30,10 @@ func (n *Node) RevokeToken(ctx context.Context, r *op.RevokeToken) (*Revocation,
 	for page := (Page{Size: outflowPage}); ; {
 		list, err := n.Outflows(ctx, page)
 		if err == nil {
-			err = n.stopSplices(ctx, slices.DeleteFunc(list.Items, func(o op.Outflow) bool { return o.Token != r.Name || o.Channel == "" }), result)
+			err = n.StopSplices(ctx, slices.DeleteFunc(list.Items, func(o op.Outflow) bool { return o.Token != r.Name || o.Channel == "" }), result)
 		}
 		if err != nil {
-			return nil, op.Errorf(op.NoAnswer, "the token is revoked, but its splices may not all be cancelled; repeat the call: %v", err)
+			return nil, PartlyRevoked(err)
 		}
 		if page.After = list.Next; len(page.After) == 0 {
 			return result, nil
@@ -43,7 +43,13 @@ func (n *Node) RevokeToken(ctx context.Context, r *op.RevokeToken) (*Revocation,
 
 const outflowPage = 1000
 
-func (n *Node) stopSplices(ctx context.Context, outflows []op.Outflow, into *Revocation) error {
+// PartlyRevoked is the error of a revocation that has not dealt with all the splices.
+func PartlyRevoked(cause error) error {
+	return op.Errorf(op.NoAnswer, "the token is revoked, but its splices may not all be cancelled; repeat the call: %v", cause)
+}
+
+// StopSplices cancels those of a revoked token.
+func (n *Node) StopSplices(ctx context.Context, outflows []op.Outflow, into *Revocation) error {
 	var mu sync.Mutex
 	var stops errgroup.Group
 	stops.SetLimit(maxFanOut)

@@ -120,7 +120,7 @@ func (g *gate) admitCall(c waitingCall) (_ *group.Call, until time.Time) {
 		g.waiting = append(g.waiting, c)
 		return nil, until
 	case s.acked.full && addsHistory(c.Request):
-		refusal = errFull
+		refusal = ErrFull
 	case s.hubHeard || op.EffectOf(c.Request) != op.Spends:
 	case g.Now().Before(c.since.Add(hubPatience)):
 		g.waiting = append(g.waiting, c)

@@ -16,7 +16,7 @@ func TestOpenBugAReplacedDeviceActsAfterARollback(t *testing.T) {
 	openbugs.Expect(t, "rollback-1", !*left, "a replaced device does nothing binding that its successor lacks")
 }
 
-// A named token's audit records and the penalty history are such rows.
+// The penalty history of the HTLCs that a peer offers has such rows.
 func TestOpenBugRowsThatAFullWalletStillTakesDetachIt(t *testing.T) {
 	b := newBench(t, 1)
 	b.vault.Quota.Bytes = 1 << 20

@@ -39,7 +39,8 @@ func (h *head) full() bool {
 	return h.mostRows() > h.quota/16*7 || h.stalled()
 }
 
-var errFull = op.Errorf(op.Unavailable, "the wallet is near its vault's quota, so it makes no invoice or payment; prune its history, or move to another vault")
+// ErrFull refuses what would add to the history of a full wallet.
+var ErrFull = op.Errorf(op.Unavailable, "the wallet is near its vault's quota, so it makes no invoice or payment; prune its history, or move to another vault")
 
 // addsHistory reports whether a full wallet refuses a request. It can still close, splice and withdraw.
 func addsHistory(request any) bool {

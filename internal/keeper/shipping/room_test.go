@@ -53,8 +53,8 @@ func TestAFullWalletStaysAttachedAndAPruningMakesRoom(t *testing.T) {
 			}
 			require.True(t, warned)
 			require.Greater(t, len(rowsOf(d.groups[shard].Env()))*4000, int(b.vault.Quota.Bytes)/8*3)
-			require.Equal(t, errFull, d.ask(&op.AddInvoice{}))
-			require.Equal(t, &op.Refused{Error: errFull}, d.ask(&op.Keyed{Request: &op.Pay{}}))
+			require.Equal(t, ErrFull, d.ask(&op.AddInvoice{}))
+			require.Equal(t, &op.Refused{Error: ErrFull}, d.ask(&op.Keyed{Request: &op.Pay{}}))
 			require.Equal(t, &op.Done{}, d.ask(&op.Keyed{Request: &op.Withdraw{}}))
 
 			for i := range 200 { // It goes on for as long as it must, with the blocks and its channels.

@@ -89,7 +89,7 @@ func (s Status) Alarm() string {
 	case s.State >= Detached:
 		return s.Trouble
 	case s.Full:
-		return errFull.Message
+		return ErrFull.Message
 	case s.NearQuota:
 		return "the wallet is near its vault's quota, at which payments would stop; prune its history, or move to another vault"
 	case s.Refilled:
