@@ -9,7 +9,10 @@ The simulator means to excuse a node that has lost flushed writes. But it counts
 
 **Fix of the checker.** When such a shard is taken back, the checker forgets the updates that it gave out in the lost span, and no others. The next must still be dated after those that the shard has kept. With this change the seed passes at 1f9a42eb. `TestOnlyTheLostUpdatesOfOnePeerAreForgotten` holds the excuse to that size.
 
-**The node's limit stays open, and no fix was built.** It needs no wrong clock: after a restore or an override the node repeats its older update, and the network keeps the lost one until the next change or the weekly refresh.
-The node could sign each update anew once it learns of a loss, which mends all but a clock that lags. To mend that too it must read its own last update back from the graph. Either changes the course of the seeds, and there was no time left to test that.
+**Fix of the node.** An update is stored with the node's epoch, which changes with each sign of a restore or an override, and is signed anew under another (format 10).
 
-**Test.** `TestOpenBugALostChannelUpdateIsReplaced`.
+**What is left.** A restore that leaves no sign, and a clock that is behind the lost update's date. Signing anew at every start would cover the first on a lone hub. But other nodes limit the rate of updates, so a hub that kept restarting would have its real changes dropped.
+
+**Tests.** `TestALostChannelUpdateIsReplacedAfterASignOfARestore`, and `TestOpenBugALostChannelUpdateIsReplaced` for the rest.
+
+**Cost.** One more update for each public channel after a restore, an override or a move to new hosts.

@@ -151,4 +151,8 @@ const (
 	BumpLimits Feature = 10
 	// KeptMoney is op.GetWallet.WithKept, and op.Wallet.Kept.
 	KeptMoney Feature = 10
+	// UpdateEpochs stores under which signs of a restore a channel_update was signed.
+	UpdateEpochs Feature = 10
+	// DatedRequests is lnwire.InvoiceRequest.Time.
+	DatedRequests Feature = 10
 )

@@ -103,6 +103,12 @@ func (h *host) Object(reason string)            { (*Channel)(h).object(reason) }
 func (h *host) PeerObjects(reason string)       { (*Channel)(h).noteDispute(reason).theirs++ }
 func (h *host) Fail(reason string)              { (*Channel)(h).fail(reason) }
 
+func (h *host) Renegotiate(reason string) {
+	if c := (*Channel)(h); c.session.conn.Init.Has(lnwire.Resets) {
+		c.restart(reason)
+	}
+}
+
 func (h *host) FailQueuedSplice() { h.Splicer.FailQueued() }
 
 func (h *host) Standing() closing.Standing {

@@ -161,5 +161,5 @@ func (open) block(c *Channel, b *chain.Block) (touched bool) {
 	c.checkExpiries()
 	announcing := c.Routing.IsPublic() && c.Routing.announcer().Block()
 	return announcing || !c.isOpen() || c.Splicer.FollowsBlocks() || c.slowChanged() || c.commits.Changed() ||
-		c.RegretsStaying() || c.Backing.spare(c) || c.watch.Rise.TooExpensive != 0
+		c.RegretsStaying() || c.Backing.spare(c) || c.watch.Rise.TooExpensive != 0 || c.coop.Outpriced()
 }

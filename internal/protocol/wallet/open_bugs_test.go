@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"harborlane.example/spliced/internal/base/ln"
+	"harborlane.example/spliced/internal/bolt/bolt3"
 	"harborlane.example/spliced/internal/chain"
 	"harborlane.example/spliced/internal/chain/chaintest"
 	"harborlane.example/spliced/internal/contract/op"
@@ -63,4 +64,16 @@ func TestOpenBugADeepReorgFreesTheCoinOfWhatAnEarlierReleaseSawMined(t *testing.
 	r.mine(10)
 	require.Len(t, r.chain.Mempool(), 1)
 	openbugs.Expect(t, "pouch-6", len(r.reserve("a", Need{Amount: 1})) == 0, "the coin of an undone transaction is kept for it")
+}
+
+func TestOpenBugAWithdrawalWithNoChangeCannotBeBumped(t *testing.T) {
+	r := funded(t, 100_000)
+	r.chain.Hold(r.view().Coins[0].OutPoint)
+	sent := r.group.Ask(&op.Withdraw{Key: "k", Script: chaintest.Anyone, Amount: 100_000 - market.Fee(bolt3.TxBaseWeight+bolt3.KeyInputWeight+bolt3.OutputWeight(chaintest.Anyone)) - 100}).(*op.Withdrawn)
+	record, _ := r.chain.Lookup(sent.TxID)
+	require.Len(t, record.Tx.TxOut, 1)
+	r.pay(100_000)
+	r.mine(chain.FinalDepth)
+	_, bumped := r.group.Ask(&op.BumpTx{TxID: sent.TxID, FeeRate: 4 * market}).(*op.Bumped)
+	openbugs.Expect(t, "roll-16", bumped, "a later deposit can pay to bump a withdrawal that has no change")
 }

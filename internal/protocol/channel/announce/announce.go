@@ -28,6 +28,8 @@ type State struct {
 	Repeats uint8 `cbor:"5,keyasint,omitzero"`
 	// OfflineSince is zero while the channel is online.
 	OfflineSince time.Time `cbor:"6,keyasint,omitzero"`
+	// Epoch is the node's when that update was signed. Under another, the network may have a later one whose record is lost.
+	Epoch uint64 `cbor:"17,keyasint,omitzero"`
 
 	session session
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"time"
 
+	"harborlane.example/spliced/internal/base/format"
 	"harborlane.example/spliced/internal/bolt/lnwire"
 	"harborlane.example/spliced/internal/contract/group"
 )
@@ -51,12 +52,16 @@ func (a Announcer) update(l Listing, anew bool) (signed bool, wake time.Time) {
 		next.Max = min(next.Max, a.Proof.Capacity.Msat())
 	}
 	refreshAt := func() time.Time { return time.Unix(int64(a.Terms.Timestamp), 0).Add(RefreshAfter) }
-	if anew || next != a.Terms || lnwire.Postdated(a.Terms.Timestamp, now) || !l.Closing && !now.Before(refreshAt()) {
+	epoch := a.Epoch
+	if format.Has(format.UpdateEpochs) {
+		epoch = a.Node.Trust.Epoch()
+	}
+	if anew || epoch != a.Epoch || next != a.Terms || lnwire.Postdated(a.Terms.Timestamp, now) || !l.Closing && !now.Before(refreshAt()) {
 		if a.Undated {
 			return false, now.Add(undatedRetry)
 		}
 		next.Timestamp = lnwire.NextTimestamp(a.Terms.Timestamp, now)
-		a.Terms, a.session.told, signed = next, false, true
+		a.Terms, a.Epoch, a.session.told, signed = next, epoch, false, true
 		a.Signature = a.Node.Sign(a.Node.Ring.NodeKey(), a.signedUpdate().SigHash())
 	}
 	if l.Closing {

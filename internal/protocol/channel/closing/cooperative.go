@@ -31,6 +31,8 @@ type Host interface {
 	// Object warns the peer and re-establishes the channel. PeerObjects counts a refusal of the peer's, which slows the next try.
 	Object(reason string)
 	PeerObjects(reason string)
+	// Renegotiate re-establishes the channel, if the peer can do that and keep its connection.
+	Renegotiate(reason string)
 	// Fail force-closes the channel.
 	Fail(reason string)
 }

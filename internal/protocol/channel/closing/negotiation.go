@@ -28,6 +28,8 @@ type negotiation struct {
 	phase    closePhase
 	// fee is our last offer.
 	fee ln.Sat
+	// agreedAt is the height at which phase became feeAgreed.
+	agreedAt int32
 	// alarm says why no fee is agreed.
 	alarm string
 
@@ -61,6 +63,10 @@ const (
 )
 
 func (c *Cooperative) negotiate() (wake time.Time) {
+	if c.Outpriced() {
+		c.host.Renegotiate("the close pays less than the market")
+		return wake
+	}
 	now := c.node.Now
 	switch first := c.terms.Profile().Has(commitments.IgnoresEarlyShutdown) && c.shutdown == 0; {
 	case first && c.host.Standing().Opening:
@@ -299,7 +305,7 @@ func (c *Cooperative) agree(tx *wire.MsgTx, m *lnwire.ClosingSigned, limits *lnw
 		c.host.Conn().Send(&lnwire.ClosingSigned{On: c.host.On(), Fee: m.Fee, Signature: sig, FeeRange: limits})
 	}
 	tx.TxIn[0].Witness = bolt3.FundingWitness(c.host.Funding().LocalKey, c.host.Funding().RemoteKey, sig, m.Signature)
-	c.phase, c.alarm = feeAgreed, ""
+	c.phase, c.agreedAt, c.alarm = feeAgreed, c.node.Height, ""
 	// The peer can sign another on each connection. The wallet is given only one that could replace the last.
 	if c.Signed() && c.TxID != tx.TxHash() && m.Fee < c.Fee+c.leastFee() {
 		return
