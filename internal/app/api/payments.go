@@ -96,7 +96,7 @@ func (s *service) QuotePayment(ctx context.Context, r *pb.QuotePaymentRequest) (
 	if r.All {
 		quote = s.node.QuoteAll
 	}
-	return ask(ctx, p, quote, request, func(q *op.PaymentQuote) *pb.QuotePaymentResponse {
+	return ask(fetchingFor(ctx), p, quote, request, func(q *op.PaymentQuote) *pb.QuotePaymentResponse {
 		return &pb.QuotePaymentResponse{AmountMsat: int64(q.Amount), FeeMsat: int64(q.Fee), Parts: int32(q.Parts), Trampoline: q.Trampoline}
 	})
 }

@@ -9,6 +9,7 @@ import (
 
 	"harborlane.example/spliced/internal/base/ln"
 	"harborlane.example/spliced/internal/bolt/invoice"
+	"harborlane.example/spliced/internal/bolt/lnwire"
 	"harborlane.example/spliced/internal/contract/group/grouptest"
 	"harborlane.example/spliced/internal/contract/keyspace"
 	"harborlane.example/spliced/internal/contract/op"
@@ -193,4 +194,21 @@ func TestOpenBugAStrangerUsesUpAWalletsWakes(t *testing.T) {
 	a.request(a.phone.Node, fitsOnce)
 	a.Advance(waking.HoldFor)
 	openbugs.Expect(t, "roll-22", a.requestWakes() > before, "a payer can wake a wallet, whatever strangers have asked of it")
+}
+
+func TestAnAddressesInvoiceIsPayableThoughTheWalletsClockIsSlow(t *testing.T) {
+	const lag = 12 * time.Minute
+	a := newArrival(t, waking, rig.Options{})
+	a.setPolicy(a.phone.Node, paysTheFee)
+	a.phone.Far.Out.Rewrite = func(m lnwire.Message) []lnwire.Message {
+		if request, ok := m.(*lnwire.InvoiceRequest); ok {
+			request.Time += uint32(lag.Seconds())
+		}
+		return []lnwire.Message{m}
+	}
+	call := a.request(a.phone.Node, fitsOnce)
+	inv, err := invoice.Decode(rig.Answer[op.RequestedInvoice](a.World, call).Text)
+	require.NoError(t, err)
+	require.WithinDuration(t, a.Now().Add(lag+10*time.Minute), inv.Expires(), 2*time.Second)
+	a.payRequested(call)
 }

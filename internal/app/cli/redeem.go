@@ -19,7 +19,7 @@ func (a *app) redeemCommand() *cobra.Command {
 			if err != nil {
 				return nil, err
 			}
-			made, err := node.CreateInvoice(ctx, &pb.CreateInvoiceRequest{AmountMsat: cmp.Or(amount, terms.MaxAmountMsat), Description: terms.Description})
+			made, err := node.CreateInvoice(ctx, &pb.CreateInvoiceRequest{AmountMsat: cmp.Or(amount, mostToRedeem(terms)), Description: terms.Description})
 			if err != nil {
 				return nil, err
 			}
@@ -30,4 +30,12 @@ func (a *app) redeemCommand() *cobra.Command {
 			p.field("Amount", msat(r.Invoice.AmountMsat))
 			p.field("Status", r.Invoice.Status)
 		})
+}
+
+// mostToRedeem is in whole satoshis if the code allows that, since many servers pay no fraction.
+func mostToRedeem(terms *pb.ResolveWithdrawCodeResponse) int64 {
+	if whole := terms.MaxAmountMsat / 1000 * 1000; whole >= terms.MinAmountMsat {
+		return whole
+	}
+	return terms.MaxAmountMsat
 }

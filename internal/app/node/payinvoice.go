@@ -110,16 +110,25 @@ func (n *Node) PayInvoice(ctx context.Context, r *PayInvoice) (*op.Payment, erro
 
 // QuotePayment says what a payment would cost, and changes nothing.
 func (n *Node) QuotePayment(ctx context.Context, r *PayInvoice) (*op.PaymentQuote, error) {
+	pay, err := n.payToQuote(ctx, r)
+	if err != nil {
+		return nil, err
+	}
+	return n.quotePay(ctx, pay)
+}
+
+func (n *Node) payToQuote(ctx context.Context, r *PayInvoice) (*op.Pay, error) {
 	if n.vault != nil {
 		n.vault.shipper.Expect()
 	}
 	pay, err := n.payFor(ctx, r)
-	if err == nil {
-		err = n.checkPay(pay)
-	}
 	if err != nil {
 		return nil, err
 	}
+	return pay, n.checkPay(pay)
+}
+
+func (n *Node) quotePay(ctx context.Context, pay *op.Pay) (*op.PaymentQuote, error) {
 	quoter := payments.Quoter{
 		Self: n.ID(), Hub: n.cfg.Coordinator,
 		Channels: func(q *op.ListChannels) ([]op.Channel, error) { return n.ListChannels(ctx, q) },
@@ -129,7 +138,7 @@ func (n *Node) QuotePayment(ctx context.Context, r *PayInvoice) (*op.PaymentQuot
 	}
 	quote, err := quoter.Quote(pay)
 	if hasCode(err, op.InsufficientFunds) && !n.cfg.Coordinator {
-		if _, err := n.currentChannels(ctx, r.Channel); err != nil {
+		if _, err := n.currentChannels(ctx, pay.Channel); err != nil {
 			return nil, err
 		}
 		return quoter.Quote(pay)

@@ -197,7 +197,7 @@ func invoiceInReply(reply *messenger.Reply, request *bolt12.Request, most ln.Msa
 		if refusal.Message == op.RequestPaid {
 			return nil, op.Errorf(op.OutcomeUnknown, "the offer's issuer says that this key has paid it, in records that the node has lost")
 		}
-		return nil, op.Errorf(op.Rejected, "the offer's issuer refused: %.200q", destination.SafeText(refusal.Message))
+		return nil, op.Errorf(op.Rejected, "the offer's issuer refused: %s", destination.Quote(destination.SafeText(refusal.Message)))
 	}
 	inv, err := bolt12.DecodeInvoice(reply.Body)
 	if err == nil {

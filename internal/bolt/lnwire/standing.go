@@ -82,6 +82,8 @@ type InvoiceRequest struct {
 	DescriptionHash [32]byte
 	// Fee is what the hub would keep of that amount now: zero if a channel has room, and all of it if the hub sells none.
 	Fee ln.Msat
+	// Time is the hub's, in Unix seconds, or zero.
+	Time uint32
 	Extension
 }
 
@@ -90,6 +92,9 @@ func (m *InvoiceRequest) layout(c *Coder) {
 	c.Msat("amount", &m.Amount)
 	c.Fixed(m.DescriptionHash[:])
 	c.Msat("fee", &m.Fee)
+	if c.Record(1, m.Time != 0) {
+		c.U32(&m.Time)
+	}
 }
 
 // InvoiceAnswer answers an InvoiceRequest.

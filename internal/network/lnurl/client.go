@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"harborlane.example/spliced/internal/contract/op"
+	"harborlane.example/spliced/internal/network/destination"
 )
 
 const (
@@ -29,11 +30,12 @@ const (
 type Client struct {
 	http  http.Client
 	turns turns
+	shown shown
 }
 
 // NewClient returns a Client that may also reach the private hosts, each of which is HOST or HOST:PORT as a URL has it.
 func NewClient(privateHosts []string) *Client {
-	return &Client{http: http.Client{
+	return &Client{shown: shown{terms: map[link]shownTerms{}}, http: http.Client{
 		Transport: transport{privateHosts},
 		CheckRedirect: func(_ *http.Request, via []*http.Request) error {
 			if len(via) > maxRedirects {
@@ -92,15 +94,19 @@ func (c *Client) get(ctx context.Context, u *url.URL) ([]byte, error) {
 	}
 	defer response.Body.Close()
 	body, err := io.ReadAll(io.LimitReader(response.Body, maxAnswerBytes+1))
-	switch status, refusal := response.StatusCode, refusalIn(body); {
+	status := response.StatusCode
+	reason, refuses := refusalIn(body)
+	switch passing := status == http.StatusTooManyRequests || status >= http.StatusInternalServerError; {
 	case err != nil:
 		return nil, explain(err)
 	case len(body) > maxAnswerBytes:
 		return nil, errServer("answers with more than %d KiB", maxAnswerBytes>>10)
-	case status == http.StatusTooManyRequests || status >= http.StatusInternalServerError:
+	case passing && refuses:
+		return nil, op.Errorf(op.Unavailable, "the address's server answers with HTTP status %d: %s", status, destination.Quote(reason))
+	case passing:
 		return nil, op.Errorf(op.Unavailable, "the address's server answers with HTTP status %d", status)
-	case refusal != nil:
-		return nil, refusal
+	case refuses:
+		return nil, serversRefusal{errServer("refuses: %s", destination.Quote(reason))}
 	case status != http.StatusOK:
 		return nil, errServer("answers with HTTP status %d", status)
 	}

@@ -184,8 +184,8 @@ func FuzzAnswers(f *testing.F) {
 	f.Add([]byte(`{"status":"ERROR","reason":"no"}`))
 	asked := &Terms{metadataHash: sha256.Sum256([]byte(metadata))}
 	f.Fuzz(func(t *testing.T, body []byte) {
-		if err := refusalIn(body); err != nil {
-			require.Less(t, len(err.Error()), 2100)
+		if reason, refuses := refusalIn(body); refuses {
+			require.Less(t, len(destination.Quote(reason)), 2100)
 		}
 		if terms, err := parseTerms(body); err == nil {
 			require.True(t, 0 < terms.Min && terms.Min <= terms.Max && terms.Max <= ln.MaxMoney.Msat() && utf8.ValidString(terms.Description))

@@ -34,11 +34,7 @@ type Terms struct {
 
 // Terms asks what the server behind a parsed address accepts.
 func (c *Client) Terms(ctx context.Context, address *url.URL) (*Terms, error) {
-	body, err := c.get(ctx, address)
-	if err != nil {
-		return nil, err
-	}
-	return parseTerms(body)
+	return c.fetchTerms(ctx, paying, address, parseTerms)
 }
 
 // Bill is a server's invoice, with what else it has said of the payment.
@@ -49,11 +45,16 @@ type Bill struct {
 }
 
 // Invoice gets a new invoice for exactly the amount. The caller checks its network and its expiry.
-func (c *Client) Invoice(ctx context.Context, address *url.URL, amount ln.Msat, comment string) (*Bill, error) {
-	terms, err := c.Terms(ctx, address)
+func (c *Client) Invoice(ctx context.Context, address *url.URL, amount ln.Msat, comment string) (bill *Bill, err error) {
+	err = c.callBack(ctx, paying, address, c.Terms, func(terms *Terms) (err error) {
+		bill, err = c.invoiceOn(ctx, terms, amount, comment)
+		return err
+	})
+	return bill, err
+}
+
+func (c *Client) invoiceOn(ctx context.Context, terms *Terms, amount ln.Msat, comment string) (*Bill, error) {
 	switch {
-	case err != nil:
-		return nil, err
 	case amount < terms.Min || amount > terms.Max:
 		return nil, op.BadField("amount_msat", "must be from %d to %d msat for this address", terms.Min, terms.Max)
 	case utf8.RuneCountInString(comment) > terms.MaxComment:
@@ -82,13 +83,16 @@ func errServer(format string, args ...any) error {
 	return op.Errorf(op.Rejected, "the address's server "+format, args...)
 }
 
-// refusalIn returns nil unless the body is LUD-06's form of an error.
-func refusalIn(body []byte) error {
+// serversRefusal is an answer by which a server says that it has done nothing.
+type serversRefusal struct{ error }
+
+func (r serversRefusal) Unwrap() error { return r.error }
+
+// refusalIn reports whether the body is LUD-06's form of an error.
+func refusalIn(body []byte) (reason string, refuses bool) {
 	var answer struct{ Status, Reason string }
-	if json.Unmarshal(body, &answer) == nil && strings.EqualFold(answer.Status, "ERROR") {
-		return errServer("refuses: %.200q", answer.Reason)
-	}
-	return nil
+	refuses = json.Unmarshal(body, &answer) == nil && strings.EqualFold(answer.Status, "ERROR")
+	return answer.Reason, refuses
 }
 
 func parseTerms(body []byte) (*Terms, error) {

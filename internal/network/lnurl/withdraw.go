@@ -14,11 +14,7 @@ import (
 
 // WithdrawTerms asks the server behind a code from ParseWithdraw how much it would pay.
 func (c *Client) WithdrawTerms(ctx context.Context, code *url.URL) (*Terms, error) {
-	body, err := c.get(ctx, code)
-	if err != nil {
-		return nil, err
-	}
-	return parseWithdrawTerms(body)
+	return c.fetchTerms(ctx, withdrawing, code, parseWithdrawTerms)
 }
 
 func parseWithdrawTerms(body []byte) (*Terms, error) {
@@ -42,10 +38,10 @@ func parseWithdrawTerms(body []byte) (*Terms, error) {
 
 // Withdraw gives the server an invoice for that amount. Its yes is only a promise to pay.
 func (c *Client) Withdraw(ctx context.Context, code *url.URL, text string, amount ln.Msat) error {
-	terms, err := c.WithdrawTerms(ctx, code)
-	if err != nil {
-		return err
-	}
+	return c.callBack(ctx, withdrawing, code, c.WithdrawTerms, func(terms *Terms) error { return c.withdrawOn(ctx, terms, text, amount) })
+}
+
+func (c *Client) withdrawOn(ctx context.Context, terms *Terms, text string, amount ln.Msat) error {
 	if amount < terms.Min || amount > terms.Max {
 		return op.BadField("payment_hash", "its invoice must be for %d to %d msat for this code", terms.Min, terms.Max)
 	}

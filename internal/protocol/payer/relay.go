@@ -114,7 +114,7 @@ func (py *Payer) namePrice(p *payment, paths []route.Path, why *op.Error) {
 			baseFees += hop.Policy.BaseFee
 		}
 	}
-	price := raised(py.cfg.Price, p.Deliver, p.Relay.In-p.Budget+fees+fees/4, baseFees+baseFees/4)
+	price := raised(py.cfg.Price, p.Deliver, p.Relay.In-p.Budget+withSpare(fees), withSpare(baseFees))
 	blocks += max(py.margin(p)+bolt3.ClaimWindow, p.LeastSlack) + spareBlocks
 	price.ExpiryDelta = max(price.ExpiryDelta, uint16(min(blocks, math.MaxUint16)))
 	failure := onion.Failure{Code: onion.TrampolineFeeOrExpiry, Price: price}

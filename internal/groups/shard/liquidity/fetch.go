@@ -2,6 +2,7 @@ package liquidity
 
 import (
 	"harborlane.example/spliced/internal/base/codec"
+	"harborlane.example/spliced/internal/base/format"
 	"harborlane.example/spliced/internal/base/ln"
 	"harborlane.example/spliced/internal/bolt/lnwire"
 	"harborlane.example/spliced/internal/contract/group"
@@ -52,7 +53,11 @@ func (s *Seller) requestInvoice(r *op.RequestInvoice, call *group.Call) {
 	f := &fetch{number: s.env.Rand().Uint64(), call: call}
 	entry := &mailbox.Entry{
 		Message: func() lnwire.Message {
-			return &lnwire.InvoiceRequest{Number: f.number, Amount: r.Amount, DescriptionHash: r.DescriptionHash, Fee: s.feeNow(standing, r.Amount)}
+			m := &lnwire.InvoiceRequest{Number: f.number, Amount: r.Amount, DescriptionHash: r.DescriptionHash, Fee: s.feeNow(standing, r.Amount)}
+			if format.Has(format.DatedRequests) {
+				m.Time = uint32(s.shared.Date().Unix())
+			}
+			return m
 		},
 		Answered: true, Dropped: func(why *op.Error) { call.Reply(why) }, Tag: f,
 	}

@@ -8,6 +8,7 @@ import (
 	"harborlane.example/spliced/internal/base/ln"
 	"harborlane.example/spliced/internal/bolt/invoice"
 	"harborlane.example/spliced/internal/bolt/lnwire"
+	"harborlane.example/spliced/internal/contract/group"
 	"harborlane.example/spliced/internal/contract/keyspace"
 	"harborlane.example/spliced/internal/contract/op"
 	"harborlane.example/spliced/internal/protocol/invoices"
@@ -75,9 +76,11 @@ func (s *acceptor) makeRequested(hub ln.NodeID, m *lnwire.InvoiceRequest, policy
 	if !s.invoices.SealRequested(add) {
 		return ""
 	}
+	// A slow clock still measures the invoice's life, but the payer reads its date by a true one.
+	dated := group.Later(created, time.Unix(int64(m.Time), 0))
 	inv := invoice.Invoice{
 		Network: s.network, Payee: s.shared.Ring.NodeID(), Amount: m.Amount, DescriptionHash: &m.DescriptionHash, Hash: add.Hash, Secret: add.Secret,
-		Created: created, Expiry: invoices.RequestedFor, FinalDelta: s.finalDelta + OpeningBlocks, Features: invoice.OwnFeatures(false),
+		Created: dated, Expiry: invoices.RequestedFor, FinalDelta: s.finalDelta + OpeningBlocks, Features: invoice.OwnFeatures(false),
 	}
 	use := &op.PlaceStandingOrder{Peer: hub, Amount: m.Amount}
 	if policy.FeeLimit > 0 {
