@@ -9,10 +9,11 @@ After [flakes-19](flakes-19-a-seed-shared-with-a-map.md) we searched the package
 **Cause.** At a TCP urgent mark, Linux answers a non-blocking read with `EAGAIN` if the thread has a signal pending, though bytes are waiting. Go sends such a signal to preempt a thread, and does so most on a starved host.
 No later event tells of those bytes, so the connection stalled until more arrived. Only a peer that sends urgent data could meet this, on its own link.
 
-**Fix.** On a socket that has had a mark, an empty read is checked with `ppoll`. Other sockets make no new call. `TestASignalAtAnUrgentMarkDoesNotStallAPolledRead` signals its own reader, and failed 8 runs of 12 without the fix.
+**Fix.** On a socket that has had a mark, an empty read is checked with `ppoll`. Other sockets make no new call. `TestASignalAtAnUrgentMarkDoesNotStallARead` signals its own reader, and failed 8 runs of 12 without the fix.
 Its signals are counted, since an endless stream of them held the reader up for 27 s on two cores.
 
-**Not mended.** Go's own `Read` stalls in the same way, and a connection that is not bare TCP uses that. The half of the old test that reads such a connection now blocks the signal on its thread.
+**Go's own `Read`** stalls in the same way, and a connection that our poller has not taken uses that. It was mended later: `readPlain` waits for input on the descriptor, and then reads with signals held back. Both tests now cover such connections, and neither blocks a signal itself.
+That costs three more system calls for each read, on a path that the node takes on Linux only if its poller refuses a socket.
 
 ## Segments that a real timer cut
 

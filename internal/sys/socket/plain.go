@@ -39,7 +39,7 @@ func (c *plain) await() {
 	if len(c.buffer) != size {
 		c.buffer = make([]byte, size)
 	}
-	n, err := c.Conn.Read(c.buffer)
+	n, err := readPlain(c.Conn, c.buffer)
 	c.unread, c.err, c.filled = c.buffer[:n], err, n == size
 }
 
@@ -59,7 +59,7 @@ func (c *plain) Read(p []byte) (int, error) {
 	}
 	// A deadline may have moved since, and any other error comes again.
 	c.err = nil
-	return c.Conn.Read(p)
+	return readPlain(c.Conn, p)
 }
 
 func (c *plain) TryWrite([]byte) (int, error) { return 0, nil }

@@ -15,3 +15,5 @@ func Nudge() {}
 func CatchUp() {}
 
 func pollListener(l net.Listener) net.Listener { return l }
+
+func readPlain(conn net.Conn, p []byte) (int, error) { return conn.Read(p) }

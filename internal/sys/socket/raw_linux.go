@@ -59,10 +59,13 @@ func rawTCPInfo(fd int, info *unix.TCPInfo) error {
 	return errorOf(errno)
 }
 
-func rawReadable(fd int) bool {
+func rawReadable(fd int) bool { return rawPoll(fd)&unix.POLLIN != 0 }
+
+// rawPoll returns POLLIN and the faults that hold now. A signal cannot hide one, since ppoll looks before it checks for that.
+func rawPoll(fd int) int16 {
 	asked, now := unix.PollFd{Fd: int32(fd), Events: unix.POLLIN}, unix.Timespec{}
-	_, _, errno := unix.RawSyscall6(unix.SYS_PPOLL, uintptr(unsafe.Pointer(&asked)), 1, uintptr(unsafe.Pointer(&now)), 0, 0, 0)
-	return errno == 0 && asked.Revents&unix.POLLIN != 0
+	_, _, _ = unix.RawSyscall6(unix.SYS_PPOLL, uintptr(unsafe.Pointer(&asked)), 1, uintptr(unsafe.Pointer(&now)), 0, 0, 0)
+	return asked.Revents
 }
 
 func rawCloseWrite(fd int) error {
