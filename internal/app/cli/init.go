@@ -3,6 +3,7 @@ package cli
 import (
 	"cmp"
 	"context"
+	"crypto/rand"
 	"encoding/json"
 	"fmt"
 	"net"
@@ -34,6 +35,7 @@ var hostName = regexp.MustCompile(`^(\*\.)?[\w.-]+$`)
 // plan is what init was asked for.
 type plan struct {
 	hub, sell, lone    bool
+	sellToAnybody      bool
 	machines, replicas int
 	zones              []string
 	shards             int
@@ -83,6 +85,7 @@ func (a *app) initCommand() *cobra.Command {
 	flags.StringVar(&p.chain.Fees, "chain-fees", defaults.Chain.Fees, "estimatesmartfee, estimatefee, or a fixed rate in sat/vB")
 	flags.StringVar(&p.settleEvery, "settle-every", "", fmt.Sprintf("the `period` of a hub's settlement timer, or never (default %s)", defaults.Settlement.Every))
 	flags.BoolVar(&p.sell, "sell-liquidity", false, "have a hub sell channels and inbound capacity, at the prices in its settings")
+	flags.BoolVar(&p.sellToAnybody, "sell-to-anybody", false, "on mainnet, sell without the liquidity.token_key that keeps strangers from tying up the hub's coins")
 	flags.StringVar(&p.restore, "restore", "", "take the seed from this `file`, to get a lost node's money back; without --from-vault its channels will close")
 	flags.Int64Var(&p.restoreHeight, "restore-height", 0, "a block `height` from before that node's first coin or channel (default that of the seed's birthday, or 1)")
 	flags.StringVar(&p.fromBackup, "from-backup", "", "with --restore, begin with the data in this `file` from spliced backup")
@@ -152,6 +155,9 @@ func (a *app) initialize(ctx context.Context, p *plan) error {
 	out.row(fmt.Sprintf("Made %s %s.", configs[0].Role, made.NodeID))
 	if restored != nil {
 		out.row(p.describeRestored(restored))
+	}
+	if configs[0].Liquidity.TokenKey != "" {
+		out.row("It sells only to wallets that have a token, which your server makes from liquidity.token_key in its settings.")
 	}
 	if secrets.Password == "" {
 		out.row(fmt.Sprintf("Keep a copy of %s somewhere safe. To start:", made.Dirs[0].SeedPath()))
@@ -273,6 +279,8 @@ func (p *plan) base() (*config.Config, error) {
 		return nil, op.BadField("--announce", "is only for a --hub")
 	case !p.hub && p.sell:
 		return nil, op.BadField("--sell-liquidity", "is only for a --hub")
+	case !p.sell && p.sellToAnybody:
+		return nil, op.BadField("--sell-to-anybody", "is only for --sell-liquidity")
 	case p.restore == "" && p.fromVault:
 		return nil, op.BadField("--from-vault", "is only for --restore")
 	case !p.fromVault && p.ifOpen != "":
@@ -289,7 +297,9 @@ func (p *plan) base() (*config.Config, error) {
 	}
 	c.Shards = cmp.Or(p.shards, c.Shards)
 	c.Settlement.Every = cmp.Or(config.Period(p.settleEvery), c.Settlement.Every)
-	c.Liquidity.Sell = p.sell
+	if c.Liquidity.Sell = p.sell; p.sell && !p.sellToAnybody && c.Consensus() == consensus.Mainnet {
+		c.Liquidity.TokenKey = rand.Text() + rand.Text()
+	}
 	if !p.announcesNothing() {
 		for _, addr := range p.announce {
 			c.Peer.Announce = append(c.Peer.Announce, strings.TrimSpace(addr))

@@ -72,3 +72,14 @@ func TestAMainnetHubGetsFourReplicasAndADNSNameUnlessAskedOtherwise(t *testing.T
 		require.Equal(t, !c.announcesNothing(), len(configs[0].Peer.Announce) == 1)
 	}
 }
+
+func TestOnMainnetAHubSellsToAnybodyOnlyIfItIsAskedTo(t *testing.T) {
+	for _, anybody := range []bool{false, true} {
+		p := plan{hub: true, sell: true, sellToAnybody: anybody, machines: 4, network: "mainnet", announce: []string{"none"}, vault: keeperFlags{declined: true}}
+		p.chain = config.Default(config.Hub).Chain
+		configs, err := p.configs()
+		require.NoError(t, err)
+		require.Equal(t, anybody, configs[0].Liquidity.TokenKey == "")
+		require.Equal(t, configs[0].Liquidity, configs[3].Liquidity)
+	}
+}
