@@ -345,3 +345,42 @@ func TestStrangersDoNotUseUpTheLookUpsOfPrivateChannels(t *testing.T) {
 		require.LessOrEqual(t, lookups.Load(), int32(outletBurst+3*lookupRate))
 	})
 }
+
+func TestLargeInvoicesWaitForTheirTurn(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		m := newMarket(t, false)
+		var requests sync.WaitGroup
+		var failed atomic.Int32
+		for range 12 {
+			requests.Go(func() {
+				if _, err := m.payer.Request(t.Context(), []ln.BlindedPath{m.offer}, onion.Content{Type: onion.InvoiceRequest, Body: make([]byte, 700)}); err != nil {
+					failed.Add(1)
+				}
+			})
+		}
+		requests.Wait()
+		require.Zero(t, failed.Load())
+	})
+}
+
+func TestLargeInvoicesForOneOfferLeaveRoomForThoseOfAnother(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		m := newMarket(t, false)
+		other, err := onion.MessagePath(curve.NewBatch(), curve.Scalar{8}, []ln.NodeID{m.hub.id, m.wallet.id}, &onion.HopData{PathID: []byte("another")})
+		require.NoError(t, err)
+		s := m.stranger(20)
+		long := m.message(other, 700, m.hub, s)
+		go func() {
+			for sleep(t.Context(), 200*time.Millisecond) {
+				s.SendOnionMessage(m.hub.id, long)
+			}
+		}()
+		for range 3 {
+			time.Sleep(15 * time.Second)
+			began := time.Now()
+			_, err := m.payer.Request(t.Context(), []ln.BlindedPath{m.offer}, onion.Content{Type: onion.InvoiceRequest, Body: make([]byte, 700)})
+			require.NoError(t, err)
+			require.Less(t, time.Since(began), 5*time.Second)
+		}
+	})
+}

@@ -101,6 +101,7 @@ func (c *class) admit(from *account, data []byte, now time.Time) (withinRate, ad
 		return false, false
 	}
 	*paidUntil = now.Add(owed)
+	from.usage.add(costOf(data), now)
 	return true, from.usage.draw(c.shared, costOf(data), false, now)
 }
 

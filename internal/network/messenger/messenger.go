@@ -244,7 +244,7 @@ func (m *Messenger) peel(b *curve.Batch, message *lnwire.OnionMessage, from send
 	case !m.cfg.Forwards || from == us:
 		m.undeliverable.Add(1)
 	case peeled.Data.Next != nil:
-		m.forward(parcel{from, *peeled.Data.Next, m.orderIn(peeled.Data), peeled.Next})
+		m.forward(parcel{from: from, to: *peeled.Data.Next, order: m.orderIn(peeled.Data), message: peeled.Next})
 	default:
 		m.forwardOver(lookup{parcel{from: from, message: peeled.Next}, *peeled.Data.Channel})
 	}
@@ -274,7 +274,7 @@ type lookup struct {
 func (m *Messenger) forwardOver(l lookup) {
 	if l.to = m.publicPeer(l.channel); l.to != (ln.NodeID{}) {
 		m.forward(l.parcel)
-	} else if !m.outlets.admit(l.from, lookupOutlet, lookupRate, 1, time.Now()) || !offer(m.lookups, l) {
+	} else if !m.outlets.admit(l.parcel, lookupOutlet, lookupRate, 1, time.Now()) || !offer(m.lookups, l) {
 		m.limited.Add(1)
 	}
 }

@@ -150,7 +150,7 @@ func (m *Messenger) try(ctx context.Context, path ln.BlindedPath, try int, taken
 	for _, route := range routes {
 		message, err := m.wrap(b, route, path, secret, content)
 		if err == nil {
-			err = m.send(parcel{us, route[0], order, message})
+			err = m.send(parcel{from: us, to: route[0], order: order, message: message})
 		}
 		if err == nil {
 			*taken = append(*taken, route)

@@ -30,6 +30,8 @@ type parcel struct {
 	// order, if set, is the standing order of a wallet that may be asleep.
 	order   ln.ShortID
 	message *lnwire.OnionMessage
+	// repeated says that it has been counted as its sender's before.
+	repeated bool
 }
 
 // send fails as ErrNoRoute or ErrCrowded if the message has certainly gone nowhere.
@@ -49,7 +51,7 @@ func (m *Messenger) deliver(p parcel) error {
 	switch {
 	case p.order == 0 && m.cfg.Links.InitOf(p.to) == nil:
 		return m.visit(p)
-	case !m.outlets.admit(p.from, p.to, m.rateTo(p.to), unitsOf(len(p.message.Packet)), time.Now()):
+	case !m.outlets.admit(p, p.to, m.rateTo(p.to), unitsOf(len(p.message.Packet)), time.Now()):
 		return ErrCrowded
 	case p.order != 0:
 		return m.serve(func() { m.post(p) })
@@ -95,7 +97,7 @@ func newOutlets() *outlets {
 	return &outlets{buckets: map[ln.NodeID]*rate.Limiter{}, usages: map[flow]*usage{}}
 }
 
-func (o *outlets) admit(from sender, to ln.NodeID, perSecond, cost int, now time.Time) bool {
+func (o *outlets) admit(p parcel, to ln.NodeID, perSecond, cost int, now time.Time) bool {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	if now.Sub(o.sweptAt) >= usageFades {
@@ -106,7 +108,10 @@ func (o *outlets) admit(from sender, to ln.NodeID, perSecond, cost int, now time
 	if o.buckets[to] == nil {
 		o.buckets[to] = rate.NewLimiter(rate.Limit(perSecond), outletBurst)
 	}
-	f := flow{from, to}
+	f := flow{p.from, to}
 	o.usages[f] = cmp.Or(o.usages[f], new(usage))
-	return o.usages[f].draw(o.buckets[to], cost, from.class == strangers, now)
+	if !p.repeated {
+		o.usages[f].add(cost, now)
+	}
+	return o.usages[f].draw(o.buckets[to], cost, p.from.class == strangers, now)
 }

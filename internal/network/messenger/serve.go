@@ -2,6 +2,7 @@ package messenger
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"harborlane.example/spliced/internal/base/ln"
@@ -19,6 +20,8 @@ const (
 	maxWaiting = 128
 	// serveTimeout is as long as any payer waits.
 	serveTimeout = time.Minute
+	// A reply for which the link has no room looks again so many times, until its payer would ask again.
+	looksPerReply = 50
 )
 
 // serve drops a job if too many wait.
@@ -70,40 +73,43 @@ func (m *Messenger) answer(hub ln.NodeID, request *onion.PeeledMessage) {
 	ctx, cancel := context.WithTimeout(m.ctx, serveTimeout)
 	defer cancel()
 	if content, answered := m.cfg.Answer(ctx, request.Content.Body, request.Data.PathID); answered {
-		// The rate at which requests are read bounds the replies that wait for a route.
+		// The rate at which requests are read bounds the replies that wait for a route, or for their turn.
 		m.spawn(func() {
 			defer m.containPanic(hub)
-			m.countLoss(m.reply(hub, *request.Content.ReplyPath, content))
+			m.countLoss(m.reply(hub, request, content))
 		})
 	}
 }
 
 // reply goes back through the hub, even if its path begins here or at another peer. To take a shortcut would tell the
 // payer that it has guessed whose offer it is.
-func (m *Messenger) reply(hub ln.NodeID, path ln.BlindedPath, content onion.Content) error {
+func (m *Messenger) reply(hub ln.NodeID, request *onion.PeeledMessage, content onion.Content) error {
 	ctx, cancel := context.WithTimeout(m.ctx, m.cfg.RetryAfter)
 	defer cancel()
+	path := *request.Content.ReplyPath
 	routes := m.routesThrough(ctx, hub, path.Introduction, true)
 	if len(routes) == 0 {
 		return ErrNoRoute
 	}
-	// Nothing tells us that a reply was lost, and the payer's next request would meet the same dead node. So a copy goes round
-	// that, if the link has room to spare.
-	err := m.sendReply(routes[0], path, content, customers)
-	if err == nil && len(routes) > 1 && len(routes[1]) > 2 {
-		_ = m.sendReply(routes[1], path, content, strangers)
-	}
-	return err
-}
-
-func (m *Messenger) sendReply(route []ln.NodeID, path ln.BlindedPath, content onion.Content, class uint8) error {
-	message, err := m.wrap(curve.NewBatch(), route, path, nil, content)
+	message, err := m.wrap(curve.NewBatch(), routes[0], path, nil, content)
 	if err != nil {
 		return err
 	}
-	// Any payer can make its invoice a large one, and must not crowd out the others by that.
-	if len(message.Packet) > lnwire.OnionSize {
-		class = strangers
+	// The payers of each offer are one sender. Any of them can make its invoice a large one, and must not crowd out the others by that.
+	p, large := parcel{from: sender{class: customers}, to: hub, message: message}, len(message.Packet) > lnwire.OnionSize
+	if copy(p.from.peer[:], request.Data.PathID); large {
+		p.from.class = strangers
 	}
-	return m.send(parcel{from: sender{route[0], class}, to: route[0], message: message})
+	err = m.send(p)
+	for p.repeated = true; errors.Is(err, ErrCrowded) && sleep(ctx, m.cfg.RetryAfter/looksPerReply); {
+		err = m.send(p)
+	}
+	// Nothing tells us that a reply was lost, and the payer's next request would meet the same dead node. So a copy of a small
+	// one goes round that, if the link has room to spare.
+	if err == nil && !large && len(routes) > 1 && len(routes[1]) > 2 {
+		if message, err := m.wrap(curve.NewBatch(), routes[1], path, nil, content); err == nil && len(message.Packet) <= lnwire.OnionSize {
+			_ = m.send(parcel{from: sender{hub, strangers}, to: hub, message: message})
+		}
+	}
+	return err
 }

@@ -31,7 +31,6 @@ func (u *usage) add(cost int, now time.Time) {
 // lesser one leaves another third, since strangers can take a new name for each message. It may overdraw, so that a large
 // message has the same chance as a small one.
 func (u *usage) draw(bucket *rate.Limiter, cost int, lesser bool, now time.Time) bool {
-	u.add(cost, now)
 	thirds := u.units / (u.units + halfUsage)
 	if lesser {
 		thirds++

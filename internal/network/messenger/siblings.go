@@ -146,7 +146,7 @@ func (m *Messenger) serveSibling(conn net.Conn) {
 			if !ok {
 				return
 			}
-			m.countLoss(m.deliver(parcel{sender{l.Sender, l.Class}, to, l.Order, message}))
+			m.countLoss(m.deliver(parcel{from: sender{l.Sender, l.Class}, to: to, order: l.Order, message: message}))
 		}
 		l = unlabelled
 	}

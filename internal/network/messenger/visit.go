@@ -26,7 +26,7 @@ func (m *Messenger) visit(p parcel) error {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	waiting := m.visits[p.to]
-	if m.ctx.Err() != nil || len(waiting) >= maxAwaitingVisit || waiting == nil && !m.outlets.admit(p.from, visitOutlet, visitRate, 1, time.Now()) {
+	if m.ctx.Err() != nil || len(waiting) >= maxAwaitingVisit || waiting == nil && !m.outlets.admit(p, visitOutlet, visitRate, 1, time.Now()) {
 		return ErrCrowded
 	}
 	if m.visits[p.to] = append(waiting, p); waiting == nil {
