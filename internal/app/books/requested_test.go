@@ -212,3 +212,23 @@ func TestAnAddressesInvoiceIsPayableThoughTheWalletsClockIsSlow(t *testing.T) {
 	require.WithinDuration(t, a.Now().Add(lag+10*time.Minute), inv.Expires(), 2*time.Second)
 	a.payRequested(call)
 }
+
+func TestACancelledRequestedInvoiceIsNotPaidAndLeavesNoTraceInTheEnd(t *testing.T) {
+	a := newArrival(t, waking, rig.Options{})
+	n, _ := a.newcomer()
+	a.setPolicy(n, paysTheFee)
+	inv, err := invoice.Decode(rig.Answer[op.RequestedInvoice](a.World, a.request(n, firstAmount)).Text)
+	require.NoError(t, err)
+	require.Equal(t, op.InvoiceCancelled, a.ask(n, &op.CancelInvoice{Hash: inv.Hash}).(*op.Invoice).Status)
+	a.Heal()
+	a.Advance(time.Minute)
+	a.pay = &op.Pay{Key: a.Key(), Payee: n.ID, Hash: inv.Hash, Secret: inv.Secret, Amount: inv.Amount, FinalDelta: inv.FinalDelta, Hints: inv.Hints}
+	a.send()
+	require.Equal(t, op.PaymentFailed, a.payment().Status)
+
+	a.Advance(2 * time.Hour)
+	for _, table := range []string{keyspace.Invoices, keyspace.InvoiceExpiries, keyspace.InvoiceRows} {
+		require.Empty(t, n.Groups[1].Keys(table))
+	}
+	require.Empty(t, rig.Events[op.Invoice](n))
+}

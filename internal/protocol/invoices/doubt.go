@@ -24,7 +24,7 @@ func (reg *Registry) Review(row *op.Invoice) {
 func (reg *Registry) NewestOpen() (newest time.Time) {
 	reg.env.Scan([]byte(keyspace.InvoiceExpiries), nil, func(key, _ []byte) bool {
 		_, hash := parseExpiryKey(key)
-		if inv := switchkit.Load[invoice](reg.env, switchkit.HashKey(keyspace.Invoices, hash)); inv != nil && inv.Created.After(newest) {
+		if inv := switchkit.Load[invoice](reg.env, switchkit.HashKey(keyspace.Invoices, hash)); inv != nil && inv.Status != op.InvoiceCancelled && inv.Created.After(newest) {
 			newest = inv.Created
 		}
 		return true

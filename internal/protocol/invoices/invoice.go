@@ -145,6 +145,9 @@ func (reg *Registry) invoice(hash ln.Hash) *invoice {
 	if inv != nil && inv.Status == op.InvoiceOpen && !inv.promised() && reg.hasPassed(inv.lastsUntil()) && !reg.restore.Holds(inv.Created) {
 		reg.withdraw(inv, op.InvoiceExpired)
 	}
+	if inv != nil && reg.dropCancelled(inv) {
+		return nil
+	}
 	return inv
 }
 
@@ -213,7 +216,7 @@ func (reg *Registry) withdraw(inv *invoice, status op.InvoiceStatus) {
 	reg.setStatus(inv, status)
 }
 
-// setStatus stores an invoice, and keeps it in the index of expiries for as long as it is open.
+// setStatus stores an invoice, and keeps it in the index of expiries for as long as it is open, or cancelled and unlisted.
 func (reg *Registry) setStatus(inv *invoice, status op.InvoiceStatus) {
 	traceless := inv.leavesNoTrace(status)
 	if inv.unlisted() && !traceless {
@@ -223,6 +226,8 @@ func (reg *Registry) setStatus(inv *invoice, status op.InvoiceStatus) {
 	switch {
 	case !traceless:
 		reg.shard.Announce(inv.view())
+	case status == op.InvoiceCancelled:
+		reg.keepCancelled(inv)
 	case status != op.InvoiceOpen:
 		reg.env.Delete(switchkit.HashKey(keyspace.Invoices, inv.Hash))
 	}
@@ -235,6 +240,8 @@ func (reg *Registry) storeStatus(inv *invoice, status op.InvoiceStatus) {
 			reg.nextExpiry = group.Sooner(reg.nextExpiry, at)
 		} else if inv.Status == op.InvoiceOpen {
 			reg.env.Delete(expiryKey(at, inv.Hash))
+		} else if inv.Status == op.InvoiceCancelled && inv.Requested { // A restore has made it unknown, and so listed it.
+			reg.env.Delete(expiryKey(inv.forgottenAt(), inv.Hash))
 		}
 	}
 	inv.Status = status

@@ -88,7 +88,7 @@ func (reg *Registry) HasOpenOrder(seller ln.NodeID) (found bool) {
 	reg.env.Scan([]byte(keyspace.InvoiceExpiries), nil, func(key, _ []byte) bool {
 		_, hash := parseExpiryKey(key)
 		inv := switchkit.Load[invoice](reg.env, switchkit.HashKey(keyspace.Invoices, hash))
-		found = inv != nil && (inv.OpeningFee != 0 || inv.ByPolicy) && inv.orderedFrom(seller)
+		found = inv != nil && inv.Status != op.InvoiceCancelled && (inv.OpeningFee != 0 || inv.ByPolicy) && inv.orderedFrom(seller)
 		return !found
 	})
 	return found

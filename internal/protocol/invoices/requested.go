@@ -5,7 +5,10 @@ import (
 	"time"
 
 	"harborlane.example/spliced/internal/base/ln"
+	"harborlane.example/spliced/internal/contract/group"
+	"harborlane.example/spliced/internal/contract/keyspace"
 	"harborlane.example/spliced/internal/contract/op"
+	"harborlane.example/spliced/internal/protocol/switchkit"
 )
 
 // An invoice for a Lightning address needs no row until a payment comes, any more than an offer's. Its terms are its payment
@@ -52,4 +55,26 @@ func (reg *Registry) AddRequested(add *op.AddInvoice) bool {
 	}
 	_, added := reg.addInvoice(add).(*op.Invoice)
 	return added
+}
+
+// keepCancelled keeps the unlisted row of a cancelled invoice for as long as a payment could make it again.
+func (reg *Registry) keepCancelled(inv *invoice) {
+	at := inv.forgottenAt()
+	reg.env.Put(expiryKey(at, inv.Hash), []byte{0})
+	reg.nextExpiry = group.Sooner(reg.nextExpiry, at)
+}
+
+// forgottenAt allows for a row that a payment has made, whose own expiry is earlier than its invoice's.
+func (inv *invoice) forgottenAt() time.Time {
+	return switchkit.ExpiryTime(inv.Expires.Add(max(OfferedFor, RequestedFor)))
+}
+
+// dropCancelled deletes such a row once its time is up, and reports whether it has.
+func (reg *Registry) dropCancelled(inv *invoice) bool {
+	if !inv.Requested || inv.Status != op.InvoiceCancelled || !reg.hasPassed(inv.forgottenAt()) || reg.env.Get(expiryKey(inv.forgottenAt(), inv.Hash)) == nil {
+		return false
+	}
+	reg.env.Delete(expiryKey(inv.forgottenAt(), inv.Hash))
+	reg.env.Delete(switchkit.HashKey(keyspace.Invoices, inv.Hash))
+	return true
 }
