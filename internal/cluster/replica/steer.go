@@ -128,10 +128,19 @@ func (h *Host) Unsettled(groups []GroupStatus) string {
 		return "a machine is still sidelined"
 	case slices.ContainsFunc(groups, func(g GroupStatus) bool { return len(g.Behind) > 0 }):
 		return "some replicas are behind"
-	case len(h.Placement().Plan(standings, groups, conditions...)) > 0:
+	case len(h.expectedMoves(standings, groups, conditions)) > 0:
 		return "the groups are not spread evenly yet"
 	}
 	return ""
+}
+
+// expectedMoves returns what the adviser can be trusted to wish. One of another release has other rules for the last few leads.
+func (h *Host) expectedMoves(standings []balance.Standing, groups []GroupStatus, conditions []balance.Condition) []core.Wish {
+	wishes := h.Placement().Plan(standings, groups, conditions...)
+	if adviser := balance.Adviser(standings, conditions); adviser >= 0 && !h.Version(adviser).sameProgram(h.Version(h.cfg.Self)) {
+		return balance.Coarse(wishes, groups)
+	}
+	return wishes
 }
 
 func waits(g GroupStatus) bool { return g.Reason != "" }

@@ -20,6 +20,10 @@ type Version struct {
 	Migrating int `cbor:"4,keyasint,omitzero"`
 }
 
+func (v Version) sameProgram(other Version) bool {
+	return v.Release == other.Release && v.Newest == other.Newest
+}
+
 // versioning is a Host's part in a rolling upgrade.
 type versioning struct {
 	// rising is held while the format rises, and while the mesh starts.
