@@ -17,6 +17,8 @@ const (
 	HandOvers Feature = 10
 	// UnsoundReports has a replica's report say that its rows cannot be copied.
 	UnsoundReports Feature = 10
+	// DiscardReports has it say that it was emptied for a repair.
+	DiscardReports Feature = 10
 	// CrampedArchives has a history of forwards say that its disk has no room for more copies.
 	CrampedArchives Feature = 10
 )

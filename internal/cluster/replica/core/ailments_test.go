@@ -11,7 +11,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"harborlane.example/spliced/internal/cluster/replica/core"
-	"harborlane.example/spliced/internal/lab/openbugs"
 )
 
 var mixes = flag.Int("mixes", 60, "seeds in TestAGroupWithOneSoundDiskServesAndRepairsTheOthers")
@@ -148,14 +147,25 @@ func TestALowDiskElsewhereHoldsUpNoRepair(t *testing.T) {
 	require.True(t, w.run(time.Minute, victim.repaired))
 }
 
-// The survivor has every confirmed record, since the damaged replica was discarded only once both others had all that it had.
-func TestOpenBugADiskThatIsLostDuringARepairStopsTheGroup(t *testing.T) {
-	w := rotting(t, 1)
+// repairing returns a group under load, whose machine 2 has just discarded its damaged replica.
+func repairing(t *testing.T, seed uint64) *world {
+	w := rotting(t, seed)
+	w.load(30*time.Second, 100)
 	w.machines[2].rot()
 	discarded := false
 	w.machines[2].life.keepRepairing(func() { discarded = true })
 	require.True(t, w.run(time.Minute, func() bool { return discarded }))
-	w.machines[1].restartEmpty()
-	w.run(5*time.Second, nil)
-	openbugs.Expect(t, "limits-2", w.reads(0, time.Minute), "a group with one sound disk answers", w.machines[1].status().Reason)
+	return w
+}
+
+// The survivor has every confirmed record, since the damaged replica was discarded only once both others had all that it had.
+func TestADiskThatIsLostDuringARepairStopsNothing(t *testing.T) {
+	for seed := range uint64(6) {
+		w, lost := repairing(t, seed), int(seed%2)
+		w.machines[lost].restartEmpty()
+		w.run(5*time.Second, nil)
+		require.True(t, w.reads(1-lost, time.Minute), "seed %d: %s", seed, w.machines[lost].status().Reason)
+		require.True(t, w.run(time.Minute, w.whole), "seed %d", seed)
+		require.Zero(t, w.groups[0].rollbacks)
+	}
 }

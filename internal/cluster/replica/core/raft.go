@@ -130,7 +130,7 @@ func (s *raftGroup) join(eager bool) {
 	// This term's vote may have been cast before, so it counts as spent.
 	s.state, s.vote, s.trusted, s.waited = following, s.core.Self, true, 0
 	s.proposed, s.override, s.fruitless = s.proposedMembership(), nil, 0
-	s.caughtUp = true
+	s.caughtUp, s.repair.redundant = true, false
 	s.rewind(electionTicks)
 	s.noteIntact()
 	if s.lacksHistory() { // The leader must know that before it takes this replica to be in step.

@@ -22,6 +22,8 @@ type repair struct {
 	frozenUntil int
 	// discarded keeps the replica empty until Refill.
 	discarded bool
+	// redundant says that the others had all its entries when it was discarded. It ends when the replica joins.
+	redundant bool
 }
 
 // damaged reports whether the rows cannot be trusted. It is never true on a single machine, which stops instead.
@@ -56,8 +58,10 @@ func (c *Core) Discard(id GroupID) (done bool) {
 	if s.repair.discarded {
 		return true
 	}
-	if s.empty() || s.redundant() {
-		s.discard()
+	if s.empty() {
+		s.discard(s.repair.redundant)
+	} else if s.redundant() {
+		s.discard(true)
 	}
 	return false
 }
@@ -108,10 +112,10 @@ func saysUnsound(r *rejoin.Report) bool {
 	return r.Unsound || r.Condition.Unfit && !format.Has(format.UnsoundReports)
 }
 
-func (s *raftGroup) discard() {
+func (s *raftGroup) discard(redundant bool) {
 	s.core.Log.Warn("discarding a damaged replica, to copy it again", "group", s.id)
 	s.vacate()
-	s.trusted, s.caughtUp, s.founding, s.repair = false, false, false, repair{discarded: true}
+	s.trusted, s.caughtUp, s.founding, s.repair = false, false, false, repair{discarded: true, redundant: redundant}
 	nothing := s.data.Replace()
 	s.core.background(func() error { return nothing.Write() }, func() {})
 	s.replaceState(nothing, position{}, nil, func() {})
@@ -124,7 +128,7 @@ func (c *Core) Refill(id GroupID) (done bool) {
 	if !s.repair.discarded || s.replacing {
 		return !s.repair.discarded
 	}
-	s.repair = repair{}
+	s.repair = repair{redundant: s.repair.redundant}
 	if !s.damaged() {
 		c.Meter.Repairs.Add(1)
 	}

@@ -46,6 +46,7 @@ func (s *raftGroup) report(nonce uint64) *rejoin.Report {
 		Floor: s.floor, Joined: s.trusted, Led: s.leader != Nobody, Settled: s.settled(), Condition: s.condition(),
 		Retiring: s.retiring, Heard: s.heard(), DoubtsSideline: s.doubtsSideline(), Lineage: s.core.lineage(),
 		Overridden: s.override != nil, LacksHistory: s.lacksHistory(), Unsound: s.unsound() && format.Has(format.UnsoundReports),
+		Discarded: s.repair.redundant && format.Has(format.DiscardReports),
 	}
 }
 

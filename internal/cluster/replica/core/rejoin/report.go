@@ -53,6 +53,9 @@ type Report struct {
 	LacksHistory bool `cbor:"20,keyasint,omitzero"`
 	// Unsound says that it gives its entries to others, and not its rows. It needs format.UnsoundReports.
 	Unsound bool `cbor:"21,keyasint,omitzero"`
+	// Discarded says that it emptied itself once every other member had all its entries, and has neither joined nor restarted since.
+	// So it still knows its term. It needs format.DiscardReports.
+	Discarded bool `cbor:"22,keyasint,omitzero"`
 }
 
 // Condition is what speaks against a machine as a leader. The zero value is nothing.

@@ -143,7 +143,7 @@ func (s *Rule) obstacle() string {
 		}
 		if r := p.reports[machine]; r == nil {
 			silent = append(silent, machine)
-		} else if s.Membership.Votes(machine) && r.bad(floor) {
+		} else if s.Membership.Votes(machine) && r.bad(floor) && !s.lostNothing(machine) {
 			bad = append(bad, machine)
 			if r.short(floor) {
 				short++
@@ -168,6 +168,16 @@ func (s *Rule) obstacle() string {
 	return ""
 }
 
+// lostNothing reports whether a member of a group of three was emptied for a repair, and another that is in Raft still has what it had.
+// Whatever was committed since took both of the others. One that has only started may have lost entries that it had yet to flush.
+func (s *Rule) lostNothing(machine int) bool {
+	m, r := s.Membership, s.Poll.reports[machine]
+	if r == nil || !r.Discarded || m.Voters.Len() != quorum.MinReplicas || m.Moving() || m.Sidelined() != quorum.Nobody {
+		return false
+	}
+	return len(s.votersWhose(func(r *Report) bool { return r.Joined && !r.bad(s.Poll.floor()) })) > 0
+}
+
 // doubtful lists the voters whose disks may lack their last records. Where nothing proves that, the group cannot wait: the disks
 // may only have been moved. If they are a majority it goes on as after an override, so that its App doubts what it has.
 func (s *Rule) doubtful() []int {
@@ -177,7 +187,7 @@ func (s *Rule) doubtful() []int {
 
 // mayHaveLost reports whether several disks are doubtful, and the sound ones are too few to make up for them.
 func (s *Rule) mayHaveLost() bool {
-	doubtful := s.doubtful()
+	doubtful := slices.DeleteFunc(s.doubtful(), s.lostNothing)
 	if dispensable := s.dispensable(); s.vouched() {
 		doubtful = slices.DeleteFunc(doubtful, func(machine int) bool { return machine == dispensable })
 	}

@@ -93,3 +93,14 @@ func TestAFenceNeedsASecondRoundOfReports(t *testing.T) {
 	require.True(t, ok)
 	require.EqualValues(t, 3, d.Term)
 }
+
+func TestAReplicaThatWasEmptiedForARepairIsNoLostDiskBesideOneThatIsInRaft(t *testing.T) {
+	empty, discarded, survivor := &Report{Blank: true}, &Report{Term: 3, Blank: true, Discarded: true}, holding(5)
+	_, ok := polled(empty, discarded, survivor).Decide()
+	require.False(t, ok, "the survivor has restarted, and may have lost what it had not flushed")
+
+	survivor.Joined = true
+	d, ok := polled(empty, discarded, survivor).Decide()
+	require.True(t, ok)
+	require.Equal(t, Decision{Term: 3, Source: 2, Best: survivor.Last, RowsFrom: 2, Without: quorum.Nobody}, d)
+}
