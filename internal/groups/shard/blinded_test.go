@@ -183,3 +183,19 @@ func TestAWalletDoesNotShowThatAPathHasGuessedItsID(t *testing.T) {
 	s.Advance(time.Second)
 	require.Empty(t, rig.Sent[*lnwire.UpdateAddHTLC](s.payee.Far.Out))
 }
+
+func TestASecondHubIsATrampolineOnlyIfTheFirstsChannelCannotCarryAPathsPayment(t *testing.T) {
+	for _, online := range []bool{true, false} {
+		s := newBlindedScene(t)
+		second := s.Node("second", rig.Options{Hub: true, Trampoline: ln.Policy{BaseFee: 2000, ExpiryDelta: 576}})
+		s.Fund([]*rig.Node{second}, rig.Coin)
+		detour := s.Open(second, rig.Capacity, half, s.payer.Node)[0].Far
+		s.pathID = []byte("another")
+		if !online {
+			s.payer.Wire.Cut()
+		}
+		s.pay()
+		s.Advance(time.Minute)
+		require.Equal(t, online, len(rig.Sent[*lnwire.UpdateAddHTLC](detour.Out)) == 0)
+	}
+}

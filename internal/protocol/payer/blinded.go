@@ -100,7 +100,7 @@ func (py *Payer) PlanBlinded(o *Order, pay *op.Pay, outlets []op.Outlet, trampol
 		o.Nearby.Ways = WaysTo(py.cfg.Self, &o.To) // The next node may be a private peer, of which neither the caller nor a search knows.
 	}
 	refusal := errNoPath
-	if trampolines && len(o.To.Paths) > 0 {
+	if trampolines && len(o.To.Paths) > 0 && !o.needsNoDetour() {
 		// A hub at which every path begins would use the same channels, at its higher price.
 		through, why := Trampolines(pay, slices.DeleteFunc(slices.Clone(outlets), func(out op.Outlet) bool { return o.To.beginsOnlyAt(out.Peer) }))
 		for i := range through.Ways {
@@ -114,6 +114,13 @@ func (py *Payer) PlanBlinded(o *Order, pay *op.Pay, outlets []op.Outlet, trampol
 		return refusal
 	}
 	return nil
+}
+
+// needsNoDetour reports whether our own channels lead to the start of every path, and can carry the payment now. A trampoline
+// could then only meet the same failure inside a path, at a higher price.
+func (o *Order) needsNoDetour() bool {
+	n := &o.Nearby
+	return len(n.Ways) == len(o.To.Paths) && divide(n.Ways, n.rooms(nil, sendableNow), o.To.Total, o.FeeLimit, o.payment().maxParts()) != nil
 }
 
 func (to *Recipient) beginsOnlyAt(node ln.NodeID) bool {
