@@ -16,4 +16,4 @@ Instead the same machine invites itself to a new term, which takes a round trip 
 **Result.** In the same scene no machine ends, and none of 40 payments on other shards is late.
 
 **What it still costs.** The shard's other peers reconnect at each panic. Sparing them would need an undo for the shard's memory. A panic that stored rows or a block cause has no source to refuse, and stops that group.
-A panic in the curve engine, which all groups of a turn share, or in an effect beyond the gate still ends the process.
+[The curve engine and the effects](bugs/roll-19-a-panic-outside-a-step.md) were covered later.

@@ -13,6 +13,18 @@ A single machine stops with the cause, as for any corrupt record, and so no long
 
 **Wrong guess.** We had held that the Step could not be cut off, since it shares a batch of signatures with other groups'. Its queued jobs only write to memory that is dropped with it.
 
-**The rest is given up.** The group itself stops for as long as it must read that row (`TestOpenBugARowThatCannotBeDecodedStopsItsGroup`). We built a shard that fails only the call which meets the row, and gave an evicted channel a faulty one.
+**A first try at the rest.** The group itself still stopped for as long as it had to read that row. We built a shard that fails only the call which meets the row, and gave an evicted channel a faulty one.
 The call had by then taken the peer out of the index of evicted ones, and that half of its work was stored. The next call was told that there is no such channel, so nothing would have watched it again.
-Even a read can write, as when it finds an invoice expired. A stop that names its cause is the lesser harm.
+Even a read can write, as when it finds an invoice expired.
+
+## Only the reader is refused
+
+**Found by** the model that reviewed the known bugs of 0.6.0. Steps could by then be [abandoned whole](../containing-panics.md), which stores no half of any work. But this one panic was still sent past the quarantine, and stopped a lone hub at once.
+
+**Fix** (`core/abandon.go`). It is a panic like any other. The group restarts on the same machine, and refuses the call, peer or mail that reads the row.
+
+**Test.** `TestOnlyTheCallThatMeetsAFaultIsRefused`, on one machine and on three. It replaces the expected failure, whose rig had neither a replica nor a quarantine.
+
+**Cost.** A lone node now stops after 13 panics and not one, if no refusal helps.
+
+**What is left.** A row that the group reads as it starts, or for a block, has no source to refuse. That group still stops, since it would otherwise sign beside a channel that it cannot watch.

@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"fmt"
 	"io"
+	"runtime/debug"
 	"slices"
 	"sync"
 )
@@ -68,6 +69,8 @@ type batchState struct {
 	running *worker // the coroutine that has control; nil outside Each
 	waits   uint32
 	runs    uint64 // how many queues have been run
+	// failure is the back end's last panic.
+	failure *TaskPanic
 }
 
 // NewBatch returns an empty batch.
@@ -192,8 +195,16 @@ func (t Ticket) Pending() bool { return t.batch != nil && t.batch.runs == t.run 
 func (b *Batch) Waits() uint32 { return b.waits }
 
 // Wait returns once everything queued has run. In a task of Each, the other tasks first run up to
-// their own Wait.
+// their own Wait. If the back end panics, so does every Wait that is under way, and the Batch can be used again.
 func (b *Batch) Wait() {
+	earlier := b.failure
+	b.wait()
+	if b.failure != earlier {
+		panic(b.failure)
+	}
+}
+
+func (b *Batch) wait() {
 	b.waits++
 	if b.running != nil {
 		b.running.park()
@@ -208,6 +219,13 @@ func (b *batchState) run() {
 		return
 	}
 	b.queue = nil
+	defer func() {
+		if p := recover(); p != nil {
+			b.failure = &TaskPanic{Value: p, Stack: debug.Stack()}
+		}
+		b.runs++
+		q.release()
+	}()
 	for jobs := range slices.Chunk(q.jobs, passSize) {
 		b.pause()
 		b.engine.run(jobs)
@@ -215,8 +233,6 @@ func (b *batchState) run() {
 	for i := range q.jobs {
 		q.jobs[i].deliver(q.outs[i])
 	}
-	b.runs++
-	q.release()
 }
 
 func (q *queue) release() {

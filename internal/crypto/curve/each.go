@@ -16,7 +16,7 @@ const (
 	maxIdle = 4096
 )
 
-// TaskPanic is what Each panics with after a task has. Without it, the task's stack would be lost.
+// TaskPanic is what Each panics with after a task has, and Wait after the back end has. Without it, their stack would be lost.
 type TaskPanic struct {
 	Value any
 	Stack []byte
@@ -81,7 +81,7 @@ func (b *Batch) EachResuming(n int, task func(i int), resuming func(tasks []int)
 		waiting = resume(len(list.workers)-1) || waiting
 	}
 	for waiting {
-		b.Wait()
+		b.wait()
 		waiting = false
 		for _, w := range list.workers {
 			prefetch.Value(w)

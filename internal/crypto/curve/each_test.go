@@ -166,3 +166,25 @@ func TestResumingIsToldOfTheTasksThatHaveWaited(t *testing.T) {
 	}, func(tasks []int) { told = append(told, fmt.Sprint(tasks)) })
 	require.Equal(t, []string{"[1 2 4]", "[2]"}, told)
 }
+
+// failing panics at its first call.
+type failing struct{ counting }
+
+func (f *failing) run(jobs []job) {
+	if f.counting.run(jobs); len(f.calls) == 1 {
+		panic("a bug")
+	}
+}
+
+func TestAPanicOfTheBackEndReachesEveryTaskThatWaits(t *testing.T) {
+	b := &Batch{&batchState{engine: new(failing)}}
+	causes := make([]any, 3)
+	b.Each(len(causes), func(i int) {
+		defer func() { causes[i] = recover() }()
+		b.Each(1+i, func(int) { roundTrip(t, b, i) })
+	})
+	for _, cause := range causes {
+		require.Equal(t, "a bug", cause.(*TaskPanic).Value)
+	}
+	b.Each(3, func(i int) { roundTrip(t, b, i) })
+}

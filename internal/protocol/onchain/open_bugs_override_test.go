@@ -1,16 +1,12 @@
 package onchain_test
 
 import (
-	"slices"
 	"testing"
 	"time"
 
 	"github.com/btcsuite/btcd/wire/v2"
 
-	"harborlane.example/spliced/internal/base/ln"
 	"harborlane.example/spliced/internal/contract/group"
-	"harborlane.example/spliced/internal/contract/keyspace"
-	"harborlane.example/spliced/internal/contract/op"
 	"harborlane.example/spliced/internal/groupkit/move"
 	"harborlane.example/spliced/internal/lab/openbugs"
 )
@@ -73,20 +69,4 @@ func TestOpenBugShardsCannotMergeAfterAPeersProof(t *testing.T) {
 	w.Heal()
 	phase := w.hub.AwaitMove(w.hub.BeginMerge(group.Shard(1), group.Shard(0)))
 	openbugs.Expect(t, "disks-6", phase == move.Done, "two shards can be merged")
-}
-
-func TestOpenBugARowThatCannotBeDecodedStopsItsGroup(t *testing.T) {
-	t.Parallel()
-	w := newPhoneTown(t)
-	hash := ln.Hash{1}
-	shard := w.payee.ShardOf(hash[:])
-	disk := w.payee.Backup()
-	disk[slices.Index(w.payee.Groups, shard)].Put(keyspace.Invoices+string(hash[:]), []byte{0xff})
-	w.payee.Restore(disk)
-	var stopped any
-	func() {
-		defer func() { stopped = recover() }()
-		shard.Ask(&op.GetInvoice{Hash: hash})
-	}()
-	openbugs.Expect(t, "unlisted-31", stopped == nil, "one faulty row stops only the call that reads it", stopped)
 }

@@ -20,45 +20,76 @@ const (
 	// Package quarantine needs several to find their cause.
 	mostPanics = 12
 	calmTime   = 10 * time.Second
+	// apartTime is how long after a panic a group shares no curve batch. A panic of the curve's ends every Step in its
+	// batch, and only the group whose input causes it must meet it again. This outlasts the longest quarantine.
+	apartTime = time.Hour
 )
 
 func (s *raftGroup) benched() bool { return s.ticks < s.benchedUntil }
 
-// catchFailure is deferred by a Step.
-func (g *leadership) catchFailure() {
+// catchFailure is deferred by a Step, and by the opening of a gate.
+func (c *Core) catchFailure(into *error) {
 	p := recover()
 	switch err, _ := p.(error); {
 	case p == nil:
+	case c.ContainPanics, c.DB.Err() != nil: // An App may panic at a row that a failed read has hidden.
+		*into = fmt.Errorf("%w\n%s", panicError(p), debug.Stack())
 	case errors.Is(err, codec.ErrUnreadable):
-		g.failure = err
-	case g.replica.core.ContainPanics, g.replica.core.DB.Err() != nil: // An App may panic at a row that a failed read has hidden.
-		g.failure = fmt.Errorf("panic: %v\n%s", p, debug.Stack())
+		*into = err
 	default:
 		panic(p)
 	}
 }
 
-func (g *leadership) abandonStep() {
+func panicError(p any) error {
+	if err, ok := p.(error); ok {
+		return fmt.Errorf("panic: %w", err)
+	}
+	return fmt.Errorf("panic: %v", p)
+}
+
+func (r *replica) notePanic(failure error) (streak int) {
+	c := r.core
+	c.Meter.Panics.Add(1)
+	c.Log.Error("a step has panicked, and its group starts anew", "group", r.id, "error", failure)
+	return r.panics.add(c.now)
+}
+
+// abandon ends the App after a failure in a Step or an effect.
+func (g *leadership) abandon(failure error) {
 	r := g.replica
 	c := r.core
-	unreadable := errors.Is(g.failure, codec.ErrUnreadable)
-	if !unreadable {
-		c.Meter.Panics.Add(1)
-		c.Log.Error("a step has panicked, and its group starts anew", "group", r.id, "error", g.failure)
-		if r.panics.add(c.now) <= mostPanics {
-			g.restartApp()
-			return
+	switch {
+	case c.ContainPanics && r.notePanic(failure) <= mostPanics:
+		g.restartApp()
+	case c.alone():
+		c.fail(r.id, failure)
+	default:
+		if !c.ContainPanics {
+			c.Log.Error("a group has met a row that it cannot decode, and starts anew", "group", r.id, "error", failure)
 		}
+		r.raft.benchedUntil = r.ticks + benchTicks
+		r.raft.become(following, r.term, Nobody)
 	}
-	if c.alone() {
-		c.fail(r.id, g.failure)
-		return
+}
+
+// openGate lets out the effects that have been released. After one has panicked no other leaves, since a peer must not get
+// a message without those before it.
+func (g *leadership) openGate() {
+	if g.gate.failure == nil {
+		defer g.replica.core.catchFailure(&g.gate.failure)
+		g.gate.open()
 	}
-	if unreadable {
-		c.Log.Error("a group has met a row that it cannot decode, and starts anew", "group", r.id, "error", g.failure)
-	}
-	r.raft.benchedUntil = r.ticks + benchTicks
-	r.raft.become(following, r.term, Nobody)
+}
+
+// abandonGate ends the App whose effect has panicked, as a crash just after the commit would.
+func (g *leadership) abandonGate() {
+	r, failure := g.replica, g.gate.failure
+	r.whenBack(func() {
+		if r.leadership == g {
+			g.abandon(failure)
+		}
+	})
 }
 
 // restartApp keeps the lead on this machine, which knows what caused the panic. A new leadership drops the old one's writes
@@ -91,4 +122,8 @@ func (s *streak) add(now time.Time) int {
 	}
 	s.count, s.last = s.count+1, now
 	return s.count
+}
+
+func (s *streak) within(d time.Duration, now time.Time) bool {
+	return s.count > 0 && now.Sub(s.last).Abs() < d
 }

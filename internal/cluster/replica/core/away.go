@@ -166,7 +166,7 @@ func (g *leadership) comeBack() (records int) {
 	case r.unsound(): // The App may have been told that a key is absent.
 		r.raft.become(following, r.term, Nobody)
 	case g.failure != nil:
-		g.abandonStep()
+		g.abandon(g.failure)
 	default:
 		g.finishStep()
 	}

@@ -18,6 +18,8 @@ type gate struct {
 	ahead []func()
 	// committed is the last entry that is known to be.
 	committed uint64
+	// failure is the panic of an effect, which shuts the gate for good.
+	failure error
 }
 
 type heldStep struct {

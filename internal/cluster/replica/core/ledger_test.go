@@ -19,6 +19,8 @@ type (
 	read  struct{}
 	// misread writes, and then meets a row that cannot be decoded, with curve work under way.
 	misread struct{}
+	// multiply has the curve work, and if Faulty, panic.
+	multiply struct{ Faulty bool }
 )
 
 func init() {
@@ -27,6 +29,7 @@ func init() {
 		60001: &write{},
 		60002: &read{},
 		60009: &misread{},
+		60019: &multiply{},
 	})
 }
 
@@ -125,6 +128,9 @@ func (l *ledger) Step(events []any) time.Time {
 			e.Reply(&h)
 			if _, ok := e.Request.(*misread); ok {
 				l.misread()
+			}
+			if m, ok := e.Request.(*multiply); ok {
+				l.multiply(m.Faulty)
 			}
 			l.env.Send(l.groups[l.rand.IntN(len(l.groups))].id.Index, &h)
 			l.expectCurrent(h)

@@ -97,9 +97,16 @@ func (c *Core) stepShare(s share, batch *curve.Batch, yields bool) {
 		defer batch.PauseWith(nil)
 	}
 	batch.Each(len(s.leaderships), func(i int) {
-		s.leaderships[i].curve.Join(batch)
-		s.leaderships[i].step()
+		g := s.leaderships[i]
+		if g.curve.Join(batch); !g.apart {
+			g.step()
+		}
 	})
+	for _, g := range s.leaderships {
+		if g.apart {
+			g.step()
+		}
+	}
 }
 
 // light reports whether a share is too short to keep anybody waiting.
@@ -125,16 +132,23 @@ func (c *Core) openGates() {
 	c.each(c.deal(c.opening, shareEffects, c.Threads, func(g *leadership) int { return g.gate.passed() }), func(s share) {
 		for _, g := range s.leaderships {
 			g.gate.count(c.Meter, c.now)
-			g.gate.open()
+			g.openGate()
 		}
 	})
+	var failed []*leadership
 	for _, g := range c.opening {
+		if g.gate.failure != nil {
+			failed = append(failed, g)
+		}
 		g.opening = false
 		c.outbox.take(&g.outbox)
 		g.replica.schedule()
 	}
 	clear(c.opening)
 	c.opening = c.opening[:0]
+	for _, g := range failed {
+		g.abandonGate()
+	}
 }
 
 // newRand returns a generator for use on another thread.

@@ -41,3 +41,28 @@ func TestARowThatCannotBeDecodedStopsNoOtherGroup(t *testing.T) {
 	require.True(t, w.reads(0, time.Minute))
 	require.Equal(t, before, w.readHead(0))
 }
+
+func (l *ledger) multiply(faulty bool) {
+	out := new(curve.Point)
+	if faulty {
+		out = nil
+	}
+	l.env.Curve().Public(curve.Scalar{1}, out)
+	l.env.Curve().Wait()
+	require.Equal(l.t, curve.Public(curve.Scalar{1}), *out)
+}
+
+func TestAPanicOfTheCurveCostsTheGroupsThatShareItOneRestart(t *testing.T) {
+	w := newWorld(t, 1, 1, 2)
+	w.expectedError = "a step has panicked, and its group starts anew"
+	require.True(t, w.run(10*time.Second, func() bool { return w.seen["leaderships"] == 2 }))
+	m := w.machines[0]
+	c := m.life.core
+	c.ContainPanics = true
+	faulty := &core.Call{Group: w.groups[0].id, Request: &multiply{Faulty: true}, Answer: func(any) { t.Error("a Step that did not finish has answered") }}
+	faulty.Enter(c)
+	require.True(t, w.run(time.Second, w.call(m, w.groups[1], &multiply{})))
+	require.EqualValues(t, 3, c.Meter.Panics.Load(), "both at first, and then the faulty one alone")
+	c.Cancel(faulty)
+	require.True(t, w.run(time.Second, w.call(m, w.groups[0], &multiply{})))
+}
