@@ -90,9 +90,9 @@ type Config struct {
 	ReplaceAfter time.Duration
 	// Ballast has the machine set aside the disk space that it would need to start again. See ballast.go.
 	Ballast bool
-	// ScrubRest is the time between two passes of a cluster machine's scrubber. The default is 10 s.
+	// ScrubRest is the time between two passes of the scrubber. The default is 10 s in a cluster, and 10 minutes on one machine.
 	ScrubRest time.Duration
-	// CompareEvery is how often it has one of the groups that it leads compare its replicas. The default is 5 minutes.
+	// CompareEvery is how often a machine has one of the groups that it leads compare its replicas. The default is 5 minutes.
 	CompareEvery time.Duration
 	Log          *slog.Logger
 	// Tap may be left out.
@@ -155,7 +155,7 @@ func (c *Config) complete() error {
 	c.CacheBytes = cmp.Or(c.CacheBytes, c.bySize(128<<20, 8<<20))
 	c.RetainBytes = cmp.Or(c.RetainBytes, 16<<20)
 	c.ReplaceAfter = cmp.Or(c.ReplaceAfter, 10*time.Minute)
-	c.ScrubRest = cmp.Or(c.ScrubRest, 10*time.Second)
+	c.ScrubRest = cmp.Or(c.ScrubRest, time.Duration(c.bySize(int64(10*time.Second), int64(10*time.Minute))))
 	c.CompareEvery = cmp.Or(c.CompareEvery, 5*time.Minute)
 	c.Log = cmp.Or(c.Log, slog.New(slog.DiscardHandler))
 	return nil

@@ -119,6 +119,7 @@ func Open(cfg Config) (*Host, error) {
 	}
 	h.running.Go(h.flushLog)
 	h.running.Go(h.runJobs)
+	h.running.Go(h.scrub)
 	h.running.Go(func() { h.until(h.rotated, h.Checkpoint) })
 	if h.mesh != nil {
 		h.running.Go(h.steer)
@@ -127,7 +128,6 @@ func Open(cfg Config) (*Host, error) {
 		h.running.Go(h.standIn)
 		h.running.Go(h.keepPulse)
 		h.running.Go(h.examine)
-		h.running.Go(h.scrub)
 		h.running.Go(h.keepRepairing)
 		h.running.Go(h.keepComparing)
 	}

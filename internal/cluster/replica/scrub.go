@@ -20,8 +20,8 @@ const (
 	repairPatience = 15 * time.Second
 )
 
-// scrub reads a cluster machine's stored state over and over. Nothing else reads a follower's, so damage there would
-// otherwise show only at a failover, when the group can least spare the replica.
+// scrub reads the stored state over and over. Nothing else reads a follower's, so damage there would otherwise show only at
+// a failover, when the group can least spare the replica. On a single machine it would show when a penalty needs the row.
 func (h *Host) scrub() {
 	scrubber := &store.Scrubber{DB: h.db}
 	var unpaid int
@@ -32,6 +32,12 @@ func (h *Host) scrub() {
 				h.rest(repairEvery)
 			}
 		}
+	}
+	// No read of a single machine's waits for the scrubber, and a phone must not be woken for it.
+	lookEvery := repairEvery
+	if !h.cfg.clustered() {
+		lookEvery = h.cfg.ScrubRest
+		h.rest(lookEvery)
 	}
 	var restsUntil time.Time
 	for !h.stopped() {
@@ -44,7 +50,7 @@ func (h *Host) scrub() {
 			err = cmp.Or(h.scrubSmallFiles(), scrubber.BeginPass())
 			restsUntil = time.Now().Add(h.cfg.ScrubRest)
 		default:
-			h.rest(repairEvery)
+			h.rest(lookEvery)
 		}
 		if err != nil { // It says nothing of the data, as when descriptors have run out.
 			h.cfg.Log.Warn("could not check the stored state", "error", err)
@@ -56,13 +62,21 @@ func (h *Host) scrub() {
 func (h *Host) scrubTable(scrubber *store.Scrubber) error {
 	_, known := h.db.Damage()
 	path, err := scrubber.Next()
-	if path != "" && !known {
+	switch {
+	case path == "":
+	case !h.cfg.clustered():
+		h.meter.DamageFound.Add(1)
+		h.cfg.Log.Error("a table is damaged, and this node stops when it has to read that part; close its channels while it still runs", "file", path)
+	case !known:
 		h.cfg.Log.Error("a table is damaged", "file", path)
 	}
 	return err
 }
 
 func (h *Host) scrubSmallFiles() error {
+	if !h.cfg.clustered() { // A new label would pass for a restore.
+		return nil
+	}
 	damaged, err := h.dir.Mend()
 	for _, name := range damaged {
 		h.meter.DamageFound.Add(1)

@@ -222,3 +222,20 @@ func TestARepairThatCannotFinishGivesItsReplicasTheirVotesBack(t *testing.T) {
 	c.awaitRepair(2)
 	c.check(2, 8)
 }
+
+func TestASingleMachineReportsDamageBeforeItNeedsTheRow(t *testing.T) {
+	c := newCluster(t, 1, 3, func(cfg *replica.Config) { cfg.ScrubRest = 10 * time.Millisecond })
+	h := c.hosts[0]
+	c.fill(0, 0, rottenKeys)
+	require.NoError(t, h.Checkpoint())
+	eventually(t, "the scrubber reads the tables", func() bool { return h.Meter().ScrubbedBytes.Load() > 0 })
+	require.False(t, c.damageFound())
+
+	c.rot(0)
+	eventually(t, "the scrubber finds the damage", c.damageFound)
+	status := h.Status()[rottenGroup]
+	require.True(t, status.Damaged)
+	require.Contains(t, status.Reason, "close its channels")
+	require.Equal(t, payload(rottenGroup, 0), call(t, h, status.ID, &get{number(0)}), "it still serves")
+	require.NoError(t, h.Err())
+}

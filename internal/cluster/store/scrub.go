@@ -12,8 +12,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
-// Scrubber checks the tables of a DB that tolerates damage, one at a time. It reads the files themselves, since pebble's
-// cache could hide damage, and would lose the blocks that payments need.
+// Scrubber checks the tables of a DB, one at a time. It reads the files themselves, since pebble's cache could hide damage,
+// and would lose the blocks that payments need. What it finds does not break the DB, even one that tolerates no damage.
 type Scrubber struct {
 	DB *DB
 	// Pace is called after each read, with its size. It may block.

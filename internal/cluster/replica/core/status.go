@@ -118,6 +118,9 @@ func (r *replica) status() Status {
 			status.Reason = "this machine's rows differ from those of a majority, or lack some that another has, so it does not lead; find out which are right before you empty any machine"
 		}
 	}
+	if s == nil && r.data.Damaged() {
+		status.Damaged, status.Reason = true, "some stored rows are damaged, and this node stops when it has to read them; close its channels while it still runs"
+	}
 	if r.unsound() && r.leadership != nil && r.ticks-r.leadership.since > stalledTicks {
 		status.Blocked = true
 	}
