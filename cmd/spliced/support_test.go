@@ -230,6 +230,32 @@ func TestAMachineThatKeepsNoHistoryHoldsUpNeitherAWaitNorItsDrain(t *testing.T) 
 	hub[0].Text("cluster", "status", "--wait", "--timeout", "3m")
 }
 
+func TestTheHistoryIsCopiedUnderALeaderThatKeepsNone(t *testing.T) {
+	t.Parallel()
+	w, addrs := clitest.NewWorld(t), clitest.FreeAddrs(3)
+	hub := w.InitNode("hub", 3, "--hub", "--shards", "1", "--listen", addrs)
+	v := &village{World: w, hub: hub[0], alice: w.InitNode("alice", 1)[0], bob: w.InitNode("bob", 1)[0], addr: addrs}
+	hub[1].Launch()
+	hub[2].Launch()
+	v.open()
+	paid := []string{v.payBob(), v.payBob()}
+	v.completeForwards(v.hub)
+
+	leader, emptied, holder := hub[1], hub[0], hub[2] // The shard's lead goes home to machine 1.
+	leader.Stop(syscall.SIGTERM)
+	leader.Edit("spliced.toml", "keep_days = 30", "keep_days = 0")
+	clitest.Start(leader)
+	v.Until("it leads again", func() bool {
+		return clitest.Answer[pb.GetClusterResponse](leader, "cluster", "status").Groups[1].Role == "leader"
+	})
+	emptied.Stop(syscall.SIGTERM)
+	require.NoError(t, os.RemoveAll(filepath.Join(emptied.Dir, "forwards")))
+	clitest.Start(emptied)
+	emptied.Text("cluster", "status", "--wait", "--timeout", "3m")
+	holder.Kill()
+	require.ElementsMatch(t, paid, forwardedHashes(clitest.Answer[pb.ListForwardsResponse](emptied, "forwards", "--status", "settled")))
+}
+
 func TestTheTreasuryTopsUpAndReclaims(t *testing.T) {
 	t.Parallel()
 	v := newVillage(t)

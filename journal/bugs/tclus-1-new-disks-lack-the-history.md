@@ -19,4 +19,4 @@ And a drained machine was awaited only while it was linked, so a break of one se
 That memory is not stored, so a machine that has just restarted waits only for the drained machines that it has reached.
 A drained machine whose archive could not start, on a full disk, then held the wait for as long as it ran (tlast-3). The two minutes now count from its last answer, whether or not it is linked.
 
-**tlast-4, open.** If one machine has `history.keep_days = 0`, the wait after `cluster add` timed out in 3 of 7 runs. By reading, a shard that such a machine leads names no head, so the new machine copies nothing of it until the lead moves, while the check waits for all. With equal settings none of 5 runs timed out.
+**[tlast-4](tlast-4-a-leader-with-no-history-names-no-head.md), since fixed.** If one machine has `history.keep_days = 0`, the wait after `cluster add` timed out in 3 of 7 runs. By reading, a shard that such a machine leads names no head, so the new machine copies nothing of it until the lead moves, while the check waits for all. With equal settings none of 5 runs timed out.

@@ -69,7 +69,7 @@ func (n *Node) archiveGap(ctx context.Context, c *Cluster) string {
 	for _, found := range archives {
 		anywhere.Merge(found.Coverage)
 	}
-	heads := n.headsOf(ctx, slices.Collect(maps.Keys(anywhere)), func() forwards.Stamp { return math.MaxInt64 })
+	heads := n.headsOf(ctx, slices.Collect(maps.Keys(anywhere)), func(error) forwards.Stamp { return math.MaxInt64 })
 	if errors.Is(ctx.Err(), context.DeadlineExceeded) {
 		return "a shard has not said which forwards it has"
 	}

@@ -155,7 +155,7 @@ func (n *Node) othersHave(ctx context.Context, has forwards.Coverage) bool {
 		}
 	}
 	// What lies past a shard's head was lost in an override, and is not copied. The heads come first, since they move on.
-	heads := n.headsOf(ctx, slices.Collect(maps.Keys(has)), func() forwards.Stamp { return math.MaxInt64 })
+	heads := n.headsOf(ctx, slices.Collect(maps.Keys(has)), func(error) forwards.Stamp { return math.MaxInt64 })
 	archives, silent := coverages(staying, func(machine int) (*forwards.Found, error) { return n.coverageOf(ctx, machine) })
 	if len(archives) == 0 && len(silent) == 0 {
 		return true // No machine that stays wants a history.

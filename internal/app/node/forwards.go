@@ -101,17 +101,18 @@ func (n *Node) Forwards(ctx context.Context, r *ForwardSearch) (*ForwardPage, er
 // forwardHeads takes a shard that does not answer to have forwarded just now.
 func (n *Node) forwardHeads(ctx context.Context) map[group.Index]forwards.Stamp {
 	shards := slices.Compact(slices.Sorted(slices.Values(append(n.shards(), n.slots().Owners()...))))
-	return n.headsOf(ctx, shards, func() forwards.Stamp { return forwards.StampOf(time.Now()) })
+	return n.headsOf(ctx, shards, func(error) forwards.Stamp { return forwards.StampOf(time.Now()) })
 }
 
-func (n *Node) headsOf(ctx context.Context, shards []group.Index, unanswered func() forwards.Stamp) map[group.Index]forwards.Stamp {
+func (n *Node) headsOf(ctx context.Context, shards []group.Index, unanswered func(error) forwards.Stamp) map[group.Index]forwards.Stamp {
 	ctx, cancel := context.WithTimeout(ctx, shardPatience)
 	defer cancel()
 	return gather(shards, func(shard group.Index) forwards.Stamp {
-		if head, err := call[forwards.Head](ctx, n, shard, &forwards.GetHead{}); err == nil {
-			return head.Through
+		head, err := call[forwards.Head](ctx, n, shard, &forwards.GetHead{})
+		if err != nil {
+			return unanswered(err)
 		}
-		return unanswered()
+		return head.Through
 	})
 }
 

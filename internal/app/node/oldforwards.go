@@ -2,11 +2,14 @@ package node
 
 import (
 	"context"
+	"errors"
+	"math"
 	"reflect"
 	"time"
 
 	"harborlane.example/spliced/internal/cluster/mesh"
 	"harborlane.example/spliced/internal/contract/group"
+	"harborlane.example/spliced/internal/contract/op"
 	"harborlane.example/spliced/internal/groupkit/forwards"
 )
 
@@ -25,7 +28,7 @@ func (n *Node) keepArchiveWhole(ctx context.Context) {
 	var unfilled forwards.Coverage
 	var asked time.Time
 	for {
-		heads := n.headsOf(ctx, n.heldShards(), func() forwards.Stamp { return 0 })
+		heads := n.headsOf(ctx, n.heldShards(), headToCopy)
 		if !sleep(ctx, gapsEvery) { // in which a follower gets the newest batches by itself
 			return
 		}
@@ -37,6 +40,15 @@ func (n *Node) keepArchiveWhole(ctx context.Context) {
 			unfilled, asked = lacks, time.Now()
 		}
 	}
+}
+
+// headToCopy stands for the head of a shard that has named none. A leader that keeps no history never will, and adds nothing
+// to what the archives have, so all of that is wanted.
+func headToCopy(err error) forwards.Stamp {
+	if refusal, ok := errors.AsType[*op.Error](err); ok && refusal.Code == op.Unsupported {
+		return math.MaxInt64
+	}
+	return 0
 }
 
 func (n *Node) heldShards() (shards []group.Index) {
