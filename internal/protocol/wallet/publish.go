@@ -2,7 +2,9 @@ package wallet
 
 import (
 	"cmp"
+	"context"
 	"fmt"
+	"log/slog"
 	"slices"
 
 	"github.com/btcsuite/btcd/chainhash/v2"
@@ -282,9 +284,21 @@ func (w *Wallet) promised() map[wire.OutPoint]*published {
 }
 
 func (w *Wallet) rebroadcast() {
-	for _, p := range w.live() {
-		w.broadcast(p)
+	live := w.live()
+	for _, p := range live {
+		level := slog.LevelWarn
+		if w.parentIsReplaced(p, live) { // It is sent only in case the mempool has kept that parent.
+			level = slog.LevelDebug
+		}
+		w.broadcastAt(p, level)
 	}
+}
+
+func (w *Wallet) parentIsReplaced(p *published, live []*published) bool {
+	return slices.ContainsFunc(p.tx.TxIn, func(in *wire.TxIn) bool {
+		parent := w.find(in.PreviousOutPoint.Hash)
+		return parent != nil && parent.Fate.ConfirmedAt == 0 && !slices.Contains(live, parent)
+	})
 }
 
 // Refused is posted to the wallet's group when the mempool does not take a published transaction.
@@ -294,12 +308,15 @@ type Refused struct {
 	Crowded bool
 }
 
-func (w *Wallet) broadcast(p *published) {
+func (w *Wallet) broadcast(p *published) { w.broadcastAt(p, slog.LevelWarn) }
+
+// broadcastAt logs a refusal at that level.
+func (w *Wallet) broadcastAt(p *published, level slog.Level) {
 	env, source, log, tx, id, followed := w.env, w.source, w.Log, p.tx, p.id, p.Own != nil || p.Close != nil || p.refundFee != 0
 	w.env.Emit(tx, func() {
 		source.Broadcast(tx, func(err error) {
 			if err != nil {
-				log.Warn("transaction refused; trying again after the next block", "txid", id, "error", err)
+				log.Log(context.Background(), level, "transaction refused; trying again after the next block", "txid", id, "error", err)
 				env.Post(&Refused{TxID: id, Crowded: chain.Says(err, "too-long-mempool-chain", "too-large-cluster")})
 			}
 			if followed {

@@ -1,7 +1,10 @@
 package wallet
 
 import (
+	"log/slog"
 	"math/rand/v2"
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -350,6 +353,28 @@ func TestSupersededTransactionReturnsIfItsSuccessorDies(t *testing.T) {
 	r.mine(1)
 	require.Equal(t, first.TxHash(), r.chain.Mempool()[0])
 	r.shows(0, 90_000-fee, 0)
+}
+
+func TestTheChildOfAReplacedTransactionIsRefusedWithoutAWarning(t *testing.T) {
+	r := funded(t, 100_000)
+	var log strings.Builder
+	r.w.Log = slog.New(slog.NewTextHandler(&log, &slog.HandlerOptions{Level: slog.LevelDebug}))
+	first, _ := r.signed(10_000, market)
+	second, _ := r.signed(10_000, 20*market)
+	r.chain.Hold(first.TxIn[0].PreviousOutPoint)
+	paid := slices.IndexFunc(first.TxOut, func(out *wire.TxOut) bool { return out.Value == 10_000 })
+	child := chaintest.Spend([]wire.OutPoint{{Hash: first.TxHash(), Index: uint32(paid)}}, 9_000)
+	for _, tx := range []*wire.MsgTx{first, child, second} {
+		r.publish(tx)
+	}
+	r.mine(1)
+	require.Contains(t, log.String(), "missingorspent")
+	require.NotContains(t, log.String(), "WARN")
+
+	r.publish(chaintest.Spend([]wire.OutPoint{{Index: 1}}, 9_000))
+	log.Reset()
+	r.mine(1)
+	require.Contains(t, log.String(), "WARN", "any other refusal")
 }
 
 func TestOnlyAnInputOfOursSupersedes(t *testing.T) {
