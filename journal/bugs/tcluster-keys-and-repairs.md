@@ -29,4 +29,4 @@ A tester flipped a bit in a table's footer on a stopped machine, which then refu
 We guessed that `onCorruption` failed the store before `TolerateDamage` had run, since pebble reads footers in the background from its `Open`. That is so, and a cluster's machine now opens its store tolerant. The tester's script still failed after that:
 `Verify` read the first row to learn whether the state is empty. It now looks at the marks first. `TestADBWithADamagedFooterOpensAndIsRepaired` needs both changes.
 
-**What remains** is a table that holds marks, which are the replicas' positions. No other machine has those, so the start is still refused (`TestOpenBugADamagedFooterBesideTheMarksStopsAStart`). Pebble also retries a damaged footer in the background until the repair has cut it out.
+**What remains** is a table that holds marks, which are the replicas' positions. No other machine has those, so [the machine starts empty](tlast-2-damaged-marks-stop-a-start.md). Pebble also retries a damaged footer in the background until the repair has cut it out.

@@ -106,6 +106,11 @@ func Open(cfg Config) (*Host, error) {
 		digests: mailbox[digestJob]{ready: bell.New()}, stopping: make(chan struct{}), done: make(chan struct{}),
 	}
 	if err := h.open(); err != nil {
+		if h.mayStartEmpty(err) {
+			h.cfg.MarkKeeper = nil // The next Host takes it over.
+			_ = h.closeFiles()     // It repeats the damage.
+			return startEmpty(cfg, h, err)
+		}
 		if h.cfg.Listener != nil {
 			h.cfg.Listener.Close()
 		}
@@ -243,20 +248,31 @@ func (h *Host) open() (err error) {
 	if _, err := h.dir.Mend(); err != nil {
 		return fmt.Errorf("data directory %s: %w", cfg.Dir, err)
 	}
-	if cfg.Listener == nil {
-		cfg.Listener, err = net.Listen("tcp", cfg.Machines[cfg.Self])
-		if err != nil {
+	if err := h.listen(); err != nil {
+		return err
+	}
+	return h.startMesh(h.meshConfig())
+}
+
+func (h *Host) listen() (err error) {
+	if cfg := &h.cfg; cfg.Listener == nil {
+		if cfg.Listener, err = net.Listen("tcp", cfg.Machines[cfg.Self]); err != nil {
 			return fmt.Errorf("listening for the other machines: %w", err)
 		}
 	}
+	return nil
+}
+
+func (h *Host) meshConfig() mesh.Config {
+	cfg := &h.cfg
 	var listed []string
 	for _, m := range h.Members() {
 		listed = append(listed, m.Mesh)
 	}
-	return h.startMesh(mesh.Config{
+	return mesh.Config{
 		Self: cfg.Self, Machines: cfg.Machines[:cfg.machines()], Listed: listed, Secret: cfg.Secret,
 		Listener: cfg.Listener, Dial: cfg.Dial, Receive: h.receive, Lane: laneOf, Log: cfg.Log,
-	})
+	}
 }
 
 func (h *Host) receive(from int, packet []byte) {

@@ -239,3 +239,38 @@ func TestASingleMachineReportsDamageBeforeItNeedsTheRow(t *testing.T) {
 	require.Equal(t, payload(rottenGroup, 0), call(t, h, status.ID, &get{number(0)}), "it still serves")
 	require.NoError(t, h.Err())
 }
+
+// rotFooters damages the footer of each of a stopped machine's tables, and so of those that have its marks.
+func (c *cluster) rotFooters(m int) {
+	tables, err := filepath.Glob(filepath.Join(c.configs[m].Dir, "state", "*.sst"))
+	require.NoError(c.t, err)
+	require.NotEmpty(c.t, tables)
+	for _, path := range tables {
+		content, err := os.ReadFile(path)
+		require.NoError(c.t, err)
+		content[len(content)-20] ^= 1
+		require.NoError(c.t, os.WriteFile(path, content, 0o600))
+	}
+}
+
+func TestAMachineWhoseMarksAreDamagedCopiesAllIfTheOthersCanGiveIt(t *testing.T) {
+	t.Parallel()
+	c := rottable(t, 3, time.Hour)
+	aside := c.configs[0].Dir + ".damaged"
+	c.stop(0)
+	c.rotFooters(0)
+
+	c.cut.Store(&c.configs[1].Machines[1])
+	require.ErrorContains(t, c.tryStart(0), "empty this one's data directory")
+	require.NoDirExists(t, aside, "its disk may be needed")
+
+	c.cut.Store(nil)
+	eventually(t, "it starts, as a supervisor would have it try", func() bool { return c.tryStart(0) == nil })
+	require.DirExists(t, aside)
+	require.EqualValues(t, 1, c.hosts[0].Meter().DamageFound.Load())
+	c.allSettled()
+	c.requireStored(0, rottenKeys)
+
+	c.rotFooters(0)
+	require.ErrorContains(t, c.tryStart(0), "empty this one's data directory", "a second time")
+}

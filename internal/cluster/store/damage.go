@@ -97,7 +97,7 @@ func (d *damage) markedGroups() (ids []uint64) {
 }
 
 func (db *DB) tolerates(err error) bool {
-	return db.damage.tolerated.Load() && isDamage(err)
+	return db.damage.tolerated.Load() && IsDamage(err)
 }
 
 // setMark writes a key from marksStart on. A nil value deletes it.

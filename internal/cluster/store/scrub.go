@@ -103,13 +103,13 @@ func (db *DB) stillHas(path string, table pebble.SSTableInfo) bool {
 func (s *Scrubber) check(path string, table pebble.SSTableInfo) (*span, error) {
 	whole := spanOf(table.Smallest.UserKey).join(spanOf(table.Largest.UserKey))
 	r, err := s.DB.openTable(path, s.Pace)
-	if errors.Is(err, fs.ErrNotExist) || isDamage(err) {
+	if errors.Is(err, fs.ErrNotExist) || IsDamage(err) {
 		return &whole, nil
 	} else if err != nil {
 		return nil, err
 	}
 	defer r.Close()
-	if err := r.ValidateBlockChecksums(); !isDamage(err) {
+	if err := r.ValidateBlockChecksums(); !IsDamage(err) {
 		return nil, err
 	}
 	below, forward := lastReadable(r, table, false)

@@ -10,10 +10,10 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
-// isDamage reports whether an error is a fault of stored bytes, which a copy from another machine mends.
-func isDamage(err error) bool { return pebble.IsCorruptionError(err) }
+// IsDamage reports whether an error is a fault of stored bytes, which a copy from another machine mends.
+func IsDamage(err error) bool { return pebble.IsCorruptionError(err) }
 
-// sectorFS makes a table's bad sector the same to pebble, and to isDamage, as a block whose checksum is wrong.
+// sectorFS makes a table's bad sector the same to pebble, and to IsDamage, as a block whose checksum is wrong.
 type sectorFS struct{ vfs.FS }
 
 func (fs sectorFS) Unwrap() vfs.FS { return fs.FS }
