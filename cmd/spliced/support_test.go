@@ -242,6 +242,10 @@ func TestTheHistoryIsCopiedUnderALeaderThatKeepsNone(t *testing.T) {
 	v.completeForwards(v.hub)
 
 	leader, emptied, holder := hub[1], hub[0], hub[2] // The shard's lead goes home to machine 1.
+	// A start ends with a checkpoint, so that the next replays no forwards from the log.
+	emptied.Stop(syscall.SIGTERM)
+	clitest.Start(emptied)
+	emptied.Text("cluster", "status", "--wait", "--timeout", "3m")
 	leader.Stop(syscall.SIGTERM)
 	leader.Edit("spliced.toml", "keep_days = 30", "keep_days = 0")
 	clitest.Start(leader)
