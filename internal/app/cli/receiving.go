@@ -29,7 +29,7 @@ func (a *app) setReceivingCommand() *cobra.Command {
 	policy := &pb.ReceivingPolicy{}
 	least := c.Flags().String("min", "0sat", "the smallest `amount` that the policy covers")
 	most := c.Flags().String("max", "0sat", "the largest `amount`; zero is no bound")
-	c.Flags().Uint32Var(&policy.FeeLimitPpm, "fee-limit-ppm", 0, "also limit the fee to this many `millionths` of the payment")
+	c.Flags().Uint32Var(&policy.FeeLimitPpm, "fee-limit-ppm", 0, "also limit the fee to this many `millionths` of the payment (default 250000)")
 	c.Flags().BoolVar(&policy.TrustUnconfirmed, "trust-unconfirmed", false, trustUsage)
 	addHubFlags(c, &policy.NodeId, &policy.Token)
 	return remote(a, c,

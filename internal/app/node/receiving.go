@@ -38,6 +38,9 @@ func (n *Node) keepsPolicy() bool {
 	return !n.cfg.Coordinator && len(n.slots().Owners()) == 1
 }
 
+// defaultFeeLimitPPM keeps a dishonest hub from taking nearly all of each small payment, since a wallet cannot check that one needed room.
+const defaultFeeLimitPPM = 250_000
+
 // SetReceiving stores the policy even if the hub is away. The node tells the hub when it next connects.
 func (n *Node) SetReceiving(ctx context.Context, r *SetReceiving) (*ReceivingSet, error) {
 	if !n.keepsPolicy() {
@@ -48,6 +51,9 @@ func (n *Node) SetReceiving(ctx context.Context, r *SetReceiving) (*ReceivingSet
 		return &ReceivingSet{Policy: none}, err
 	}
 	policy := *r.Policy
+	if policy.FeeLimit > 0 {
+		policy.FeeLimitPPM = cmp.Or(policy.FeeLimitPPM, defaultFeeLimitPPM)
+	}
 	var err error
 	if policy.Hub == (ln.NodeID{}) {
 		policy.Hub, err = n.onlyDialled(ctx)

@@ -91,3 +91,19 @@ func TestAHubPassesOnOnlyTheInvoiceThatItAskedFor(t *testing.T) {
 		}
 	}
 }
+
+func TestAPolicyLimitsTheHubsShareUnlessItNamesAnother(t *testing.T) {
+	for given, most := range map[uint32]ln.Msat{0: 1500, 100_000: 600, 1_000_000: 5000} {
+		var stored op.Receiving
+		n, _ := scripted(1, 1, func(_ group.Index, request any) any {
+			if set, ok := request.(*op.SetReceiving); ok {
+				stored = set.Policy
+				return &stored
+			}
+			return &op.ChannelOrder{}
+		})
+		_, err := n.SetReceiving(t.Context(), &SetReceiving{Policy: &op.Receiving{Hub: other.NodeID(), FeeLimit: 5000, FeeLimitPPM: given}, TrustUnconfirmed: true})
+		require.NoError(t, err)
+		require.Equal(t, most, stored.LimitFor(6000))
+	}
+}

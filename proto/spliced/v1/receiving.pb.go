@@ -27,7 +27,8 @@ type ReceivingPolicy struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The most for one payment. With zero the wallet buys nothing, and only answers requests for invoices.
 	FeeLimitMsat int64 `protobuf:"varint,1,opt,name=fee_limit_msat,json=feeLimitMsat,proto3" json:"fee_limit_msat,omitempty"`
-	// Unless zero, the fee is also at most this many millionths of the payment.
+	// The fee is also at most this many millionths of the payment. Zero sets 250,000. An answer has zero only if no fee is allowed,
+	// or if 0.6.0 has stored the policy with no such limit.
 	FeeLimitPpm uint32 `protobuf:"varint,2,opt,name=fee_limit_ppm,json=feeLimitPpm,proto3" json:"fee_limit_ppm,omitempty"`
 	// The payments that may buy room, and the amounts for which the hub may ask for an invoice. Zero is no bound.
 	MinAmountMsat int64 `protobuf:"varint,3,opt,name=min_amount_msat,json=minAmountMsat,proto3" json:"min_amount_msat,omitempty"`
