@@ -19,3 +19,9 @@ A revocation now cancels a token's splices, which it finds by their outflows. 0.
 Listing every splice that has no owner would have named all of the admin's too. But the audit log says who asked, so a revocation looks there around the date of each such unfinished splice (`api/revoke.go`).
 It reads up to four minutes of the log for each, and no record twice. A splice whose record has been pruned is still missed.
 `TestARevocationCancelsASpliceThatWasQueuedInFormat8` queues one on the released program.
+
+## The admin token on a stolen disk
+
+**Given up.** We [encrypted the file](../encrypted-token.patch) under the seed's password, and ran it. A command without that password then failed, and one with it took 0.47 s where the program's start takes 0.11.
+The manual promises that commands which only call the API need no password, and has operators keep it where only the service can read it. Their backups, reloads and scripts that read `token` would all stop.
+A digest alone would not do. The built-in tokens and the named ones' secrets are derived from the admin token, so the node needs a key that can make them, and a new derivation would end every token that has been given out.

@@ -51,7 +51,9 @@ type Standalone struct {
 	DB *pebble.DB
 	// Loss is what was found at the start. Every start finds it again until a Commit is durable.
 	Loss Loss
-	dir  *Directory
+	// Copied says that the files are not those of the last run. Receipts that were copied with them cannot show a Loss.
+	Copied bool
+	dir    *Directory
 
 	// mu orders the batches. last is the number of the latest, and numbers has those that are in the rows.
 	mu      sync.Mutex
@@ -98,6 +100,7 @@ func (s *Standalone) open(options *pebble.Options, accepted Loss) error {
 	if s.Loss = found.loss; s.Loss > accepted {
 		return fmt.Errorf("%w: %s", ErrLostWrites, found.sign)
 	}
+	s.Copied = found.receipt.imprint != 0 && found.receipt.imprint != s.dir.Imprint()
 	s.last, s.numbers = max(found.last(), found.receipt.number), found.numbers
 	if s.receipts, err = beginReceipts(s.dir, found.receipt.number); err != nil {
 		return err

@@ -89,7 +89,7 @@ func (f *vaultFlags) serve(ctx context.Context, r *running) (err error) {
 		return err
 	}
 	defer dir.Close()
-	witnessed, err := loadWitnesses(dir)
+	witnessed, err := loadWitnesses(dir, r.dir)
 	if err != nil {
 		return err
 	}

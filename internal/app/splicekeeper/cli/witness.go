@@ -1,10 +1,13 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"io/fs"
 	"log/slog"
+	"path/filepath"
 	"time"
 
 	"harborlane.example/spliced/internal/cluster/store"
@@ -17,13 +20,15 @@ type witnesses struct {
 	embedded uint64
 }
 
-func loadWitnesses(dir *store.Directory) (w witnesses, _ error) {
-	for _, err := range []error{dir.Load(witnessFile, &w.database), dir.Load(embeddedWitnessFile, &w.embedded)} {
-		if err != nil && !errors.Is(err, fs.ErrNotExist) {
-			return w, err
+func loadWitnesses(dir *store.Directory, path string) (w witnesses, _ error) {
+	load := func(name string, into any) error {
+		if err := dir.Load(name, into); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return fmt.Errorf("%w; to go on, delete %s, and if the store may have been restored run `splicekeeper vault declare-rollback`", err, filepath.Join(path, name))
 		}
+		return nil
 	}
-	return w, nil
+	err := cmp.Or(load(witnessFile, &w.database), load(embeddedWitnessFile, &w.embedded))
+	return w, err
 }
 
 // keepWitnessing checks the store and saves its witness each second, and once more at stop.

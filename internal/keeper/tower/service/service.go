@@ -68,6 +68,8 @@ func Open(cfg Config) (*Service, error) {
 		if err := disk.AcceptLoss(); err != nil {
 			return nil, errors.Join(err, disk.Close())
 		}
+	} else if disk.Copied {
+		cfg.Log.Warn("the store is a copy; if that is from a backup, a wallet may not be guarded until it has next been started")
 	}
 	s := &Service{cfg: cfg, disk: disk}
 	raise := func(event any) { s.events = append(s.events, event) }

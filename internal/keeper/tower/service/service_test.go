@@ -121,6 +121,14 @@ func TestATowerStartsOnARestoredStoreAndSaysSo(t *testing.T) {
 	run()
 	run()
 	require.Equal(t, 1, strings.Count(logged.String(), "restored from an older copy"))
+	require.NotContains(t, logged.String(), "is a copy")
+
+	whole := t.TempDir()
+	require.NoError(t, os.CopyFS(whole, os.DirFS(filepath.Dir(cfg.Dir))))
+	cfg.Dir = filepath.Join(whole, "store")
+	run()
+	run()
+	require.Equal(t, 1, strings.Count(logged.String(), "is a copy"), "its receipts have gone back with it")
 }
 
 // outbox is a chain client with room for few transactions.
