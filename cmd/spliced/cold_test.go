@@ -6,8 +6,6 @@ import (
 	"syscall"
 	"testing"
 
-	"github.com/stretchr/testify/require"
-
 	"harborlane.example/spliced/internal/app/cli/clitest"
 )
 
@@ -24,6 +22,13 @@ func TestASurplusIsSweptThoughItsCoinsFitInNoTransaction(t *testing.T) {
 	hub.Stop(syscall.SIGTERM)
 	hub.Edit("spliced.toml", "[treasury]", fmt.Sprintf("[treasury]\nsweep_to = %q\nsweep_above_sat = 20000000\nsweep_keep_sat = 10000000", cold.Text("address")))
 	clitest.Start(hub)
-	w.Until("the hub has tried", func() bool { return strings.Contains(hub.Logged(), "surplus") })
-	require.Contains(t, hub.Logged(), "swept the wallet's surplus")
+	tries := 0
+	w.Until("some is swept", func() bool {
+		logged := hub.Logged()
+		if now := strings.Count(logged, "surplus"); now > tries { // It tries once in a block.
+			tries = now
+			w.Mine(1, hub)
+		}
+		return strings.Contains(logged, "swept the wallet's surplus")
+	})
 }
