@@ -10,4 +10,4 @@ An `all` in the paying calls would have made one key stand for an amount that ch
 
 **Test.** `TestAllForAPayeeIsWholeSatoshisAndLeavesTheFeesOfItsHops`.
 
-**Cost.** The payee makes one more invoice. If the hub does not raise its price, that room stays in the channel. Dear hops between the hub and the payee's own are still not foreseen. A read-only token may quote, and must not be able to make the node call servers, so only the admin token has this. Any other gets the quote at the hub's price, as before.
+**Cost.** The payee makes one more invoice. If the hub does not raise its price, that room stays in the channel. Dear hops between the hub and the payee's own are still not foreseen. A read-only token may quote, and must not be able to make the node call servers, so this takes the right to pay that kind of code (`TestOnlyATokenThatMayPayAnAddressHasAQuoteAskIt`).

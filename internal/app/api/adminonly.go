@@ -7,7 +7,6 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"harborlane.example/spliced/internal/app/config"
-	"harborlane.example/spliced/internal/app/node"
 	"harborlane.example/spliced/internal/contract/op"
 	pb "harborlane.example/spliced/proto/spliced/v1"
 )
@@ -29,10 +28,6 @@ func adminOnlyField(request proto.Message) (field, act string) {
 	case *pb.CreateInvoiceRequest:
 		if r.BuyChannel != nil {
 			return "buy_channel", "buy a channel"
-		}
-	case *pb.QuotePaymentRequest:
-		if r.All && node.AsksPayee(r.Invoice) {
-			return "invoice", "have a quote ask the payee for an invoice; leave the field out"
 		}
 	case *pb.NewAddressRequest:
 		if r.SwapIn {

@@ -95,9 +95,5 @@ func activityView(a *op.Activity) *pb.ChannelActivity {
 
 // CheckForwardsRight is for a Route that would show forwards. It takes the context of the route's request.
 func CheckForwardsRight(ctx context.Context, n *node.Node) error {
-	v := visitOf(ctx)
-	if !v.grant.allows(listForwards) {
-		return errForbidden(v.grant.scope, listForwards)
-	}
-	return v.authorizePromptly(ctx, n, listForwards)
+	return visitOf(ctx).checkRight(ctx, n, listForwards)
 }

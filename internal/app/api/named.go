@@ -96,6 +96,14 @@ func (v *visit) authorize(ctx context.Context, n *node.Node, method string) (*op
 	return t, nil
 }
 
+// checkRight is for a call that does what another method is needed for.
+func (v *visit) checkRight(ctx context.Context, n *node.Node, method string) error {
+	if !v.grant.allows(method) {
+		return errForbidden(v.grant.scope, method)
+	}
+	return v.authorizePromptly(ctx, n, method)
+}
+
 // authorizePromptly is for a stream or a route, which has no deadline.
 func (v *visit) authorizePromptly(ctx context.Context, n *node.Node, method string) error {
 	bounded, cancel := context.WithTimeout(ctx, checkTimeout)

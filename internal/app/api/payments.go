@@ -89,12 +89,20 @@ func (*service) DecodeInvoice(_ context.Context, r *pb.DecodeInvoiceRequest) (*p
 	return view, nil
 }
 
+// paidBy names the right that a quote of everything needs for a code, since it has the payee asked for an invoice.
+var paidBy = map[destination.Kind]string{destination.LNURL: "PayLightningAddress", destination.Offer: "PayOffer"}
+
 func (s *service) QuotePayment(ctx context.Context, r *pb.QuotePaymentRequest) (*pb.QuotePaymentResponse, error) {
 	p := s.parser()
 	request := &node.PayInvoice{Invoice: r.Invoice, Amount: ln.Msat(r.AmountMsat), Channel: p.optionalChannel(ctx, r.Channel), TrustHub: r.TrustHub}
 	quote := s.node.QuotePayment
 	if r.All {
 		quote = s.node.QuoteAll
+		if method := paidBy[destination.Classify(r.Invoice).Kind]; method != "" {
+			if err := visitOf(ctx).checkRight(ctx, s.node, method); err != nil {
+				return nil, err
+			}
+		}
 	}
 	return ask(fetchingFor(ctx), p, quote, request, func(q *op.PaymentQuote) *pb.QuotePaymentResponse {
 		return &pb.QuotePaymentResponse{AmountMsat: int64(q.Amount), FeeMsat: int64(q.Fee), Parts: int32(q.Parts), Trampoline: q.Trampoline}

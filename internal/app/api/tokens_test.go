@@ -158,3 +158,16 @@ func TestARefusalNamesTheFieldThatIsAtFault(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyATokenThatMayPayAnAddressHasAQuoteAskIt(t *testing.T) {
+	url, _ := serve(t)
+	admin := NewClient(url, token, nil)
+	quote := func(secret, code string) string {
+		_, err := NewClient(url, secret, nil).QuotePayment(t.Context(), &pb.QuotePaymentRequest{All: true, Invoice: code})
+		return Detail(err).GetCode()
+	}
+	payer := unlimitedToken(t, admin, "payer", "QuotePayment", "PayLightningAddress")
+	require.Equal(t, "unsupported", quote(payer, "me@shop.example"), "it passes, and then a hub has no such quote")
+	require.Equal(t, "forbidden", quote(payer, "lno1qqs"))
+	require.Equal(t, "forbidden", quote(config.ReadOnly.Token(token), "me@shop.example"))
+}

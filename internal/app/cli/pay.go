@@ -98,10 +98,6 @@ func (a *app) allFor(ctx context.Context, node api.Client, code string, flags *p
 	}
 	request := &pb.QuotePaymentRequest{All: true, Invoice: code, Channel: flags.channel, TrustHub: trust}
 	quote, err := node.QuotePayment(ctx, request)
-	if refusal := api.Detail(err); refusal.GetCode() == string(api.Forbidden) && refusal.Field == "invoice" { // Only the admin's quote asks a payee.
-		request.Invoice = ""
-		quote, err = node.QuotePayment(ctx, request)
-	}
 	return quote.GetAmountMsat(), err
 }
 

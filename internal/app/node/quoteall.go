@@ -32,7 +32,7 @@ func (n *Node) QuoteAll(ctx context.Context, r *PayInvoice) (*op.PaymentQuote, e
 	if slices.ContainsFunc(channels, unlocked) {
 		return nil, op.ErrUnlocked
 	}
-	if AsksPayee(r.Invoice) {
+	if kind := destination.Classify(r.Invoice).Kind; kind == destination.LNURL || kind == destination.Offer {
 		return n.quoteAllToPayee(ctx, r, channels)
 	}
 	if r.Invoice == "" {
@@ -52,12 +52,6 @@ func (n *Node) QuoteAll(ctx context.Context, r *PayInvoice) (*op.PaymentQuote, e
 		return nil, err
 	}
 	return n.quoteLargest(ctx, pay, most, 1)
-}
-
-// AsksPayee reports whether QuoteAll fetches an invoice for a code.
-func AsksPayee(code string) bool {
-	kind := destination.Classify(code).Kind
-	return kind == destination.LNURL || kind == destination.Offer
 }
 
 // quoteAllToPayee fetches an invoice and leaves it unpaid, since only that shows the fees of the payee's own hops.

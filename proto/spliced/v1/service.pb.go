@@ -2829,7 +2829,7 @@ type QuotePaymentRequest struct {
 	Channel    string `protobuf:"bytes,3,opt,name=channel,proto3" json:"channel,omitempty"`
 	TrustHub   bool   `protobuf:"varint,4,opt,name=trust_hub,json=trustHub,proto3" json:"trust_hub,omitempty"`
 	// In place of amount_msat: the most that the node can deliver after the fee. Pay that, with the quote's fee as the limit. The invoice
-	// must have no amount. The admin token may give a Lightning address or an offer instead, whose payee is then asked for an invoice.
+	// must have no amount. A token that may pay a Lightning address or an offer can give that instead, whose payee is then asked for an invoice.
 	// With none, the quote is at the hub's price for any payee.
 	All           bool `protobuf:"varint,30,opt,name=all,proto3" json:"all,omitempty"`
 	unknownFields protoimpl.UnknownFields
