@@ -26,7 +26,7 @@ A part that is refused for a pause must be sent again, or the others lie at the 
 So a passing failure sets its way aside, and only a backoff that ends with other parts open brings it back.
 
 We first went by the failure's code and by whether the node was a hub. A blinded path hides the code, and its failures come with a random delay.
-So the first part of a payment to a sleeping payee was sent again while the second was still open, and waited another 20 s. What tells the two apart is time: a pause is refused at once, and a sleeping payee after the hold. A failure passes only if it came within 4 s.
+So the first part of a payment to a sleeping payee was sent again while the second was still open, and waited another 20 s. What tells the two apart is time: a pause is refused at once, and a sleeping payee after the hold. A failure passes only if it came within 4 s, and no part of the payment has waited longer in vain.
 
 ## Which refusals are final
 

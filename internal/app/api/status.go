@@ -3,6 +3,7 @@ package api
 import (
 	"context"
 
+	"harborlane.example/spliced/internal/contract/op"
 	pb "harborlane.example/spliced/proto/spliced/v1"
 )
 
@@ -27,7 +28,7 @@ func (s *service) GetBalance(ctx context.Context, _ *pb.GetBalanceRequest) (*pb.
 			InFlightMsat: int64(b.InFlight), PendingInSat: int64(b.PendingIn), PendingOutSat: int64(b.PendingOut),
 			QueuedInSat: int64(b.QueuedIn), QueuedOutSat: int64(b.QueuedOut),
 			OpeningMsat: int64(b.Opening), ClosingMsat: int64(b.Closing), UnconfirmedMsat: int64(b.Unconfirmed),
-			ReserveMsat: int64(b.Reserve), ReceivableInPartsMsat: int64(b.Receivable),
+			ReserveMsat: int64(b.Reserve), ReceivableInPartsMsat: int64(max(b.LargestReceivable, op.ReachableInParts(b.Receivable))),
 		},
 	}, nil
 }

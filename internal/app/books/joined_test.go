@@ -1,6 +1,7 @@
 package books_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -104,4 +105,42 @@ func TestAHubThatIsRestoredAmidAJoinedSplicePaysEachPaymentOnce(t *testing.T) {
 		a.requireAllPaid(pays)
 		require.Equal(t, 4*(tooLarge-openingFee), a.delivered(), lostBlocks)
 	}
+}
+
+func TestEachStatusOfAJoinedSpliceHasItsEvent(t *testing.T) {
+	a, _ := burst(t, rig.Options{}, 3)
+	a.pass(8)
+	statuses := map[string][]op.SpliceStatus{}
+	for _, e := range rig.Events[op.Splice](a.hub) {
+		statuses[e.Key] = append(statuses[e.Key], e.Status)
+	}
+	require.Len(t, statuses, 3)
+	for key, told := range statuses {
+		require.Equal(t, []op.SpliceStatus{op.SpliceQueued, op.SpliceNegotiating, op.SplicePending, op.SpliceLocked}, told, key)
+	}
+}
+
+func TestAPaymentThatHasJoinedASpliceCanBeCancelledUntilThatIsSigned(t *testing.T) {
+	a, pays := burst(t, rig.Options{}, 4)
+	cancel := func(key string) any {
+		return a.phone.Far.Shard().Ask(&op.CancelSplice{Channel: a.phone.Far.Alias, Key: key})
+	}
+	a.Mine(1)
+	a.Chain.SetFeeRate(ln.SatPerVByte(400)) // The three that wait join, and stay queued.
+	a.pass(3)
+	a.Advance(time.Second)
+	rider := func(status op.SpliceStatus) op.Splice {
+		rows := rig.Ask[op.Splices](a.hub, &op.ListSplices{Channel: a.phone.Far.Alias}).Splices
+		return rows[slices.IndexFunc(rows, func(s op.Splice) bool { return s.Status == status && s.Amount == 0 })]
+	}
+	last := rider(op.SpliceQueued)
+	require.Equal(t, op.SpliceCancelled, cancel(last.Key).(*op.Splice).Status)
+	require.Equal(t, op.SpliceCancelled, cancel(last.Key).(*op.Splice).Status)
+
+	a.Chain.SetFeeRate(ln.SatPerVByte(10))
+	a.pass(2)
+	require.Equal(t, op.Conflict, cancel(rider(op.SplicePending).Key).(*op.Error).Code)
+	a.pass(6)
+	a.requireAllPaid(pays)
+	require.Equal(t, firstAmount-openingFee+4*(tooLarge-openingFee), holds(a.phone.Node))
 }

@@ -63,12 +63,12 @@ func TestPaymentsGoRoundACheapSpliceThatCannotBeReplaced(t *testing.T) {
 	a.requireAllPaid(pays)
 	require.Equal(t, before+2*(tooLarge-openingFee), holds(a.phone.Node))
 
-	pays = append(pays, a.payByPolicy(a.phone.Node, tooLarge))
+	pays = append(pays, a.payByPolicy(a.phone.Node, 4*tooLarge))
 	a.pass(4)
 	a.requireAllPaid(pays)
 	a.Chain.Release(a.phone.View().Funding)
 	a.pass(8)
-	require.Equal(t, before+3*(tooLarge-openingFee)-(20_000+a.phone.Splice().Fee).Msat(), holds(a.phone.Node), "each is paid once")
+	require.Equal(t, before+6*tooLarge-3*openingFee-(20_000+a.phone.Splice().Fee).Msat(), holds(a.phone.Node), "each is paid once")
 }
 
 func TestAHubsCloseIsRefusedWhilePaymentsWaitToBeSplicedIn(t *testing.T) {

@@ -11,6 +11,7 @@ import (
 	"harborlane.example/spliced/internal/bolt/lnwire"
 	"harborlane.example/spliced/internal/contract/keyspace"
 	"harborlane.example/spliced/internal/contract/op"
+	"harborlane.example/spliced/internal/groups/shard/liquidity"
 	"harborlane.example/spliced/internal/lab/rig"
 )
 
@@ -40,7 +41,7 @@ func (a *arrival) byPolicy(n *rig.Node, policy op.Receiving, stated, paid ln.Msa
 	add := &op.AddInvoice{Hash: preimage.Hash(), Preimage: &preimage, Amount: stated, Expires: a.Now().Add(week)}
 	add.FollowPolicy(set)
 	rig.Ask[op.Invoice](n, add)
-	return &op.Pay{Key: key, Payee: n.ID, Hash: preimage.Hash(), Amount: paid, FinalDelta: 200, Hints: [][]ln.Hop{{order.Hint}}, MultiPart: true}
+	return &op.Pay{Key: key, Payee: n.ID, Hash: preimage.Hash(), Amount: paid, FinalDelta: 200, Hints: liquidity.HintsTo(order.Hint), MultiPart: true}
 }
 
 var paysTheFee = op.Receiving{FeeLimit: openingFee}

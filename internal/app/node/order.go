@@ -52,7 +52,9 @@ func (n *Node) buyFor(ctx context.Context, inv *invoice.Invoice, add *op.AddInvo
 			return "", err
 		}
 		if parts := op.InParts(channels, p.Peer, inv.Amount); parts != nil {
-			inv.Hints, add.Seller = op.HintsTo(parts), &p.Peer
+			if !n.nameStandingOrder(ctx, inv, add, p) {
+				inv.Hints, add.Seller = op.HintsTo(parts), &p.Peer
+			}
 			return inPartsOnly(parts[0].Receivable), nil
 		}
 	}

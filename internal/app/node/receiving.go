@@ -135,7 +135,7 @@ func (n *Node) nameStandingOrder(ctx context.Context, inv *invoice.Invoice, add 
 	if !order.Expires.IsZero() {
 		inv.Expiry = min(inv.Expiry, order.Expires.Sub(inv.Created).Truncate(time.Second))
 	}
-	inv.Hints = [][]ln.Hop{{order.Hint}}
+	inv.Hints = liquidity.HintsTo(order.Hint)
 	inv.FinalDelta += liquidity.OpeningBlocks
 	add.Seller, add.OpeningFee, add.Fallback = &p.Peer, p.FeeLimit, true
 	if p.policy != nil {

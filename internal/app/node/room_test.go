@@ -37,9 +37,16 @@ func twoChannels(feeLimit ln.Msat) *Node {
 	return n
 }
 
-func TestAnInvoiceNamesTheChannelsThatHaveRoomForItTogether(t *testing.T) {
-	for amount, want := range map[ln.Msat][]ln.ShortID{3000: {9}, 3001: {1, 2}, 6000: {1, 2}, 6001: {9}} {
-		made, err := twoChannels(20).CreateInvoice(t.Context(), &NewInvoice{Amount: amount})
+func TestAnInvoiceForTwoChannelsNamesThemOnlyIfItCanHaveNoStandingOrder(t *testing.T) {
+	for takesOrders, want := range map[bool][]ln.ShortID{true: {9}, false: {1, 2}} {
+		n := twoChannels(20)
+		n.host.(*groups).check = func(_ group.Index, request any) any {
+			if _, placing := request.(*op.PlaceStandingOrder); placing && !takesOrders {
+				return op.Errorf(op.Unsupported, "it sells nothing")
+			}
+			return nil
+		}
+		made, err := n.CreateInvoice(t.Context(), &NewInvoice{Amount: 6000})
 		require.NoError(t, err)
 		written, err := invoice.Decode(made.Text)
 		require.NoError(t, err)
@@ -47,7 +54,8 @@ func TestAnInvoiceNamesTheChannelsThatHaveRoomForItTogether(t *testing.T) {
 		for _, hint := range written.Hints {
 			named = append(named, hint[0].Channel)
 		}
-		require.Equal(t, want, named, amount)
+		require.Equal(t, want, named)
+		require.Equal(t, takesOrders, made.Fallback)
 	}
 }
 

@@ -36,6 +36,8 @@ type Outgoing struct {
 	Next lnwire.NextHop `cbor:"-"`
 	// WaitingSince is when a forward began to wait for room on its channel. It is neither stored nor mailed.
 	WaitingSince time.Time `cbor:"-"`
+	// Order is the standing order that it named, once it has been given a Channel. It is neither stored nor mailed.
+	Order ln.ShortID `cbor:"-"`
 	// Retaken says that a disconnection has taken it back once, or that it may not wait for another reason. It is neither stored nor mailed.
 	Retaken bool `cbor:"-"`
 	// Quota is set for a forward from a public channel that is short of room. It is how many HTLCs from that channel

@@ -11,11 +11,8 @@ import (
 const maxNamed = 8
 
 // InParts returns the channels with a hub that have room for an amount only together, roomiest first, or else nil.
-// An invoice names those in place of a standing order, since a hub passes a payment to that on whole or sells room for it.
 func InParts(channels []Channel, hub ln.NodeID, amount ln.Msat) []Channel {
-	usable := slices.DeleteFunc(slices.Clone(channels), func(c Channel) bool {
-		return c.Peer != hub || c.Status != ChannelOpen || c.Hint.Channel == 0 || c.Receivable == 0
-	})
+	usable := withRoom(channels, hub)
 	slices.SortStableFunc(usable, func(a, b Channel) int { return cmp.Compare(b.Receivable, a.Receivable) })
 	usable = usable[:min(len(usable), maxNamed)]
 	var together ln.Msat
@@ -27,6 +24,20 @@ func InParts(channels []Channel, hub ln.NodeID, amount ln.Msat) []Channel {
 	}
 	return usable
 }
+
+func withRoom(channels []Channel, hub ln.NodeID) []Channel {
+	return slices.DeleteFunc(slices.Clone(channels), func(c Channel) bool {
+		return c.Peer != hub || c.Status != ChannelOpen || c.Hint.Channel == 0 || c.Receivable == 0
+	})
+}
+
+// MayNeedParts is InParts for an amount that is zero if the payer chooses it.
+func MayNeedParts(channels []Channel, hub ln.NodeID, amount ln.Msat) bool {
+	return InParts(channels, hub, amount) != nil || amount == 0 && len(withRoom(channels, hub)) > 1
+}
+
+// ReachableInParts is how much of several channels' room a payer can be counted on to use. It finds that by halving, and each part takes some for its fee.
+func ReachableInParts(together ln.Msat) ln.Msat { return together - together/16 }
 
 // HintsTo gives each channel a route hint.
 func HintsTo(channels []Channel) (hints [][]ln.Hop) {

@@ -17,19 +17,23 @@ const nextRouteWithin = 10 * time.Second
 // lapse is a hold that has run out.
 type lapse struct {
 	hash ln.Hash
-	// channel is the one that the payer named.
-	channel ln.ShortID
+	// channel is the one that the payer named, or that was chosen for the standing order that it named.
+	channel, order ln.ShortID
 	// part is nil unless it was a part that this node had sent.
 	part *htlc.Part
-	at   time.Time
+	// route is that of a payment of ours that was sent whole.
+	route uint32
+	at    time.Time
 }
 
 func (l lapse) recent(now time.Time) bool { return now.Sub(l.at).Abs() <= nextRouteWithin }
 
 func (s *parking) noteLapse(r *remote, o *htlc.Outgoing, hinted ln.ShortID) {
-	l := lapse{hash: o.Hash, channel: hinted, at: s.shared.Now}
+	l := lapse{hash: o.Hash, channel: hinted, order: o.Order, at: s.shared.Now}
 	if htlc.IsPart(o.Origin) {
 		l.part = new(htlc.ReadPart(o.Origin))
+	} else if o.Origin[0] == htlc.OriginPayment {
+		l.route = switchkit.ReadAttempt(o.Origin).Route
 	}
 	s.forgetLapses(r)
 	r.lapses = append(r.lapses, l)
@@ -55,9 +59,9 @@ func (s *parking) hasWaited(r *remote, o htlc.Outgoing) (waited bool) {
 func (l lapse) isRetriedBy(o htlc.Outgoing) bool {
 	switch {
 	case o.Origin[0] == htlc.OriginPayment:
-		return switchkit.ReadAttempt(o.Origin).Route == 0
+		return l.part != nil || switchkit.ReadAttempt(o.Origin).Route <= l.route
 	case htlc.IsPart(o.Origin): // Parts follow the hints and the forwards.
 		return l.part != nil && !l.part.SentWith(htlc.ReadPart(o.Origin))
 	}
-	return l.part != nil || l.channel == o.Channel
+	return l.part != nil || l.channel == o.Channel && (l.order == 0 || l.order == o.Order)
 }

@@ -15,6 +15,7 @@ import (
 	"harborlane.example/spliced/internal/contract/keyspace"
 	"harborlane.example/spliced/internal/contract/op"
 	"harborlane.example/spliced/internal/crypto/curve"
+	"harborlane.example/spliced/internal/groups/shard/liquidity"
 	"harborlane.example/spliced/internal/lab/rig"
 )
 
@@ -35,6 +36,7 @@ var paymentKinds = map[string]paymentKind{
 	"offer":         {splits: true, address: (*stage).byOffer},
 	"hub's offer":   {splits: true, address: (*stage).byOffer, byHub: true},
 	"address":       {splits: true, address: (*stage).byAddress},
+	"no amount":     {splits: true, address: (*stage).byAnyAmount},
 	"hub's address": {splits: true, address: (*stage).byAddress, byHub: true},
 }
 
@@ -85,30 +87,37 @@ func (s *stage) byKeysend(pay *op.Pay, preimage *ln.Preimage) {
 	}
 }
 
-// byPolicy adds an invoice that may buy room, and returns the ways that an offer or an address would name.
-func (s *stage) byPolicy(add *op.AddInvoice) []op.Channel {
+// byPolicy adds an invoice that may buy room, and returns the standing order that an offer or an address would name.
+func (s *stage) byPolicy(add *op.AddInvoice) ln.Hop {
 	add.Expires = s.Now().Add(time.Hour)
 	add.FollowPolicy(s.payee.Groups[1].Ask(&op.GetReceiving{}).(*op.Receiving))
 	rig.Ask[op.Invoice](s.payee.Node, add)
-	if parts := op.InParts(s.payee.Channels(), s.hub.ID, add.Amount); parts != nil {
-		return parts
-	}
 	call := s.payee.Groups[1].Call(&op.PlaceStandingOrder{Peer: s.hub.ID, Amount: add.Amount, Until: add.Expires})
 	s.Run()
-	return []op.Channel{{Hint: rig.Answer[op.ChannelOrder](s.World, call).Hint, Receivable: ln.MaxMoney.Msat()}}
+	return rig.Answer[op.ChannelOrder](s.World, call).Hint
 }
 
 func (s *stage) byAddress(pay *op.Pay, preimage *ln.Preimage) {
-	pay.Hints = op.HintsTo(s.byPolicy(&op.AddInvoice{Hash: pay.Hash, Preimage: preimage, Amount: pay.Amount}))
+	pay.Hints = liquidity.HintsTo(s.byPolicy(&op.AddInvoice{Hash: pay.Hash, Preimage: preimage, Amount: pay.Amount}))
+}
+
+func (s *stage) byAnyAmount(pay *op.Pay, preimage *ln.Preimage) {
+	pay.Hints = liquidity.HintsTo(s.byPolicy(&op.AddInvoice{Hash: pay.Hash, Preimage: preimage}))
 }
 
 func (s *stage) byOffer(pay *op.Pay, preimage *ln.Preimage) {
 	pathID := []byte(pay.Key)
-	for i, way := range s.byPolicy(&op.AddInvoice{Hash: pay.Hash, Preimage: preimage, Amount: pay.Amount, Secret: onion.PathSecret(pathID)}) {
-		hub, own := onion.HopData{Channel: &way.Hint.Channel, Next: &s.payee.ID, Relay: &way.Hint.Policy}, onion.HopData{PathID: pathID}
+	hints := liquidity.HintsTo(s.byPolicy(&op.AddInvoice{Hash: pay.Hash, Preimage: preimage, Amount: pay.Amount, Secret: onion.PathSecret(pathID)}))
+	ways := op.InParts(s.payee.Channels(), s.hub.ID, pay.Amount)
+	if ways == nil {
+		ways = []op.Channel{{Receivable: ln.MaxMoney.Msat()}}
+	}
+	for i, way := range ways {
+		hint := hints[i][0]
+		hub, own := onion.HopData{Channel: &hint.Channel, Next: &s.payee.ID, Relay: &hint.Policy}, onion.HopData{PathID: pathID}
 		path, err := onion.Blind(curve.NewBatch(), curve.Scalar{7, byte(i)}, []onion.Hop{{Node: s.hub.ID, Payload: hub.Encode()}, {Node: s.payee.ID, Payload: own.Encode()}})
 		require.NoError(s.T, err)
-		terms := way.Hint.Policy
+		terms := hint.Policy
 		terms.ExpiryDelta += 200
 		pay.Paths = append(pay.Paths, ln.PaymentPath{Path: path, Policy: terms, MinHTLC: 1, MaxHTLC: way.Receivable})
 	}

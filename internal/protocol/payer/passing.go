@@ -24,10 +24,22 @@ type obstacle struct {
 // passesWithin is how soon such a failure comes. A later one has followed a wait, which is not worth repeating.
 const passesWithin = 4 * time.Second
 
-// passes reports whether a part's setback may be over in seconds.
+func (py *Payer) hasWaited(pt *part) bool {
+	return !pt.began.IsZero() && py.env.Now().Sub(pt.began) > passesWithin
+}
+
+// awaitOthers follows a part that a blinded path has failed after a wait. If the payee is asleep the others are about to fail too,
+// each after a delay of its own, and a part that took one of their paths meanwhile would wait again.
+func (py *Payer) awaitOthers(p *payment, pt *part, s Setback) {
+	if s.failure.Code == onion.InvalidBlinding && py.hasWaited(pt) && p.has(open) {
+		p.resumeAt, py.waiting = py.env.Now().Add(passesWithin), append(py.waiting, p)
+	}
+}
+
+// passes reports whether a part's setback may be over in seconds. None does once a part has waited in vain.
 func (py *Payer) passes(p *payment, pt *part, s Setback) bool {
-	switch {
-	case s.Terms != nil || !pt.began.IsZero() && py.env.Now().Sub(pt.began) > passesWithin:
+	switch p.waited = p.waited || py.hasWaited(pt); {
+	case s.Terms != nil || p.waited:
 		return false
 	case s.failure.Code == onion.InvalidBlinding: // It hides its cause. Where smaller parts may fit, those come first.
 		i := indexOf(p.Nearby.Ways, pt.Route)

@@ -96,6 +96,7 @@ func (py *Payer) partFailed(p *payment, pt *part, o htlc.Outcome) {
 			py.cfg.Routes.Learn(p.resultOf(pt, s))
 		}
 		py.avoid(p, pt, s)
+		py.awaitOthers(p, pt, s)
 	}
 }
 

@@ -34,7 +34,9 @@ type attempts struct {
 	hindered []route.Result
 	// obstacles are the other failures that will pass.
 	obstacles []obstacle
-	backoffs  int
+	// waited says that a part has failed after a wait.
+	waited   bool
+	backoffs int
 	// hintsTried counts those that a trampoline has been given in vain.
 	hintsTried int
 	// declined has the last price that each trampoline has found too low.

@@ -97,19 +97,21 @@ func (s *acceptor) invoiceFor(request *bolt12.Request, key curve.Scalar, terms i
 	if pathID == nil {
 		return nil, errRequestPaid
 	}
-	ways := s.inParts(use.Peer, terms.Amount)
+	// Each path names the standing order. Their limits tell the payer how to split, and the twin tells the hub one from the next.
+	ways, hints := s.inParts(use.Peer, terms.Amount), HintsTo(s.use(order, use).Hint)
 	if ways == nil {
-		ways = []op.Channel{{Hint: s.use(order, use).Hint, Receivable: ln.MaxMoney.Msat()}}
+		ways = []op.Channel{{Receivable: ln.MaxMoney.Msat()}}
 	}
 	// Payers add blocks to hide the route's length, so any expiry that the hub would take now is allowed.
 	bounds := &onion.Constraints{MaxExpiry: uint32(s.shared.Tip) + htlc.MaxExpiry, MinHTLC: 1}
 	var paths []ln.PaymentPath
-	for _, way := range ways {
-		path, err := s.pathFrom(way.Hint, curve.NewSecret(s.env.Rand()), onion.HopData{Relay: &way.Hint.Policy, Constraints: bounds}, onion.HopData{PathID: pathID})
+	for i, way := range ways {
+		hint := hints[i%len(hints)][0]
+		path, err := s.pathFrom(hint, curve.NewSecret(s.env.Rand()), onion.HopData{Relay: &hint.Policy, Constraints: bounds}, onion.HopData{PathID: pathID})
 		if err != nil {
 			return nil, err
 		}
-		whole := way.Hint.Policy
+		whole := hint.Policy
 		whole.ExpiryDelta += terms.FinalDelta + OpeningBlocks
 		paths = append(paths, ln.PaymentPath{Path: path, Policy: whole, MinHTLC: 1, MaxHTLC: way.Receivable})
 	}

@@ -199,6 +199,8 @@ func (s *Seller) Hold(offer htlc.Outgoing) *op.Error {
 		return op.Errorf(op.Invalid, "the payment is too small")
 	case b.parts >= maxHeldParts:
 		return errTooManyHeld
+	case s.asksToSplit(&offer):
+		return errSplit
 	}
 	o := b.orderOf(&offer)
 	if o == nil {

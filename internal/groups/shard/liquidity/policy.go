@@ -108,7 +108,11 @@ func (s *acceptor) use(p *placed, r *op.PlaceStandingOrder) *op.ChannelOrder {
 			break
 		}
 	}
-	hint.Channel = withAmount(hint.Channel, r.Amount)
+	if op.MayNeedParts(s.channelsWith(r.Peer), r.Peer, r.Amount) {
+		hint.Channel = forParts(hint.Channel, r.Amount)
+	} else {
+		hint.Channel = withAmount(hint.Channel, r.Amount)
+	}
 	return &op.ChannelOrder{Peer: r.Peer, Expires: p.Expires, Hint: hint}
 }
 

@@ -58,14 +58,15 @@ func (s *Seller) RoomFor(offer *htlc.Outgoing) ln.ShortID {
 	if offer.Peer != (ln.NodeID{}) && offer.Peer != standing.Peer {
 		return 0
 	}
-	rest := amountIn(offer.Channel)
-	if o := s.orders.orderOf(offer); o != nil {
-		if len(o.Parts) > 0 || o.Opening != 0 || o.Opened {
-			return 0
-		}
-		rest = cmp.Or(o.Amount, rest)
+	if o := s.orders.orderOf(offer); o != nil && (len(o.Parts) > 0 || o.Opening != 0 || o.Opened) {
+		return 0
 	}
-	if e := s.withRoom(standing.Peer, max(rest-s.heldBy(standing.Peer, offer.Hash), offer.Amount)); e != nil {
+	needed, inParts := s.due(standing.Peer, offer)
+	if inParts && needed <= s.roomOf(standing.Peer) {
+		needed = offer.Amount
+	}
+	if e := s.withRoom(standing.Peer, needed); e != nil {
+		delete(s.splitAsks, paymentID{standing.ID, offer.Hash}) // Its payer has split it, and may begin again.
 		return e.Alias
 	}
 	if s.quoteFor(standing) == nil { // The channel gives the refusal.

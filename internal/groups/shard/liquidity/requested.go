@@ -45,7 +45,7 @@ func (s *acceptor) answerRequest(from ln.NodeID, m *lnwire.InvoiceRequest) {
 	case parts == nil && (m.Fee >= m.Amount || m.Fee > policy.LimitFor(m.Amount)):
 		answer.Refusal = lnwire.RefusedFee
 	case order != nil && !s.shared.Trust.Halted:
-		answer.Invoice = s.makeRequested(from, m, policy, order, parts)
+		answer.Invoice = s.makeRequested(from, m, policy, order)
 	}
 	send(s.peers, from, answer)
 }
@@ -70,7 +70,7 @@ func (s *acceptor) hasRoom(hub ln.NodeID, amount ln.Msat) bool {
 }
 
 // makeRequested returns the text of a new invoice, which is empty if it can make none now.
-func (s *acceptor) makeRequested(hub ln.NodeID, m *lnwire.InvoiceRequest, policy *op.Receiving, order *placed, parts []op.Channel) string {
+func (s *acceptor) makeRequested(hub ln.NodeID, m *lnwire.InvoiceRequest, policy *op.Receiving, order *placed) string {
 	created := s.shared.Date().Truncate(time.Second)
 	add := &op.AddInvoice{Amount: m.Amount, FinalDelta: s.finalDelta, Expires: created.Add(invoices.RequestedFor)}
 	if !s.invoices.SealRequested(add) {
@@ -86,9 +86,7 @@ func (s *acceptor) makeRequested(hub ln.NodeID, m *lnwire.InvoiceRequest, policy
 	if policy.FeeLimit > 0 {
 		use.Until = add.Expires
 	}
-	if inv.Hints = op.HintsTo(parts); parts == nil {
-		inv.Hints = [][]ln.Hop{{s.use(order, use).Hint}}
-	}
+	inv.Hints = HintsTo(s.use(order, use).Hint)
 	text, err := inv.Encode(s.shared.Ring.NodeKey())
 	if err != nil {
 		return ""

@@ -36,7 +36,8 @@ type Seller struct {
 	// closed says that the node is about to stop.
 	closed bool
 	// offering has the orders that have an arrival, among some that no longer do.
-	offering []*order
+	offering  []*order
+	splitAsks map[paymentID]splitAsk
 }
 
 // SellerConfig is what a Seller works with.

@@ -32,8 +32,42 @@ func withAmount(order ln.ShortID, amount ln.Msat) ln.ShortID {
 // standingID returns an id without its amount.
 func standingID(named ln.ShortID) ln.ShortID { return named &^ amountMask }
 
-// amountIn returns at least the amount that withAmount was given, or zero.
+// amountIn returns zero for no amount. Otherwise it is at least what withAmount was given, and at most what forParts was.
 func amountIn(named ln.ShortID) ln.Msat {
-	code := uint64(named & amountMask)
-	return ln.Sat(code & (1<<mantissaBits - 1) << (code >> mantissaBits)).Msat()
+	mantissa, shift := uint64(named&(1<<mantissaBits-1)), uint64(named&amountMask)>>mantissaBits
+	if isForParts(named) && shift == 1 {
+		return 0
+	} else if isForParts(named) {
+		mantissa = mantissa&^twinBit | topBit
+	}
+	return ln.Sat(mantissa << shift).Msat()
+}
+
+// A shifted mantissa has its top bit set. An id without it is for a payment that may need several channels, and then has
+// the amount rounded down, or a shift of 1 for none. Its lowest bit only tells it from its twin. A hub of 0.6.0 reads a smaller amount.
+const topBit, twinBit = 1 << (mantissaBits - 1), 1
+
+// forParts is withAmount for such a payment.
+func forParts(order ln.ShortID, amount ln.Msat) ln.ShortID {
+	sat := uint64(amount.Sat())
+	shift := bits.Len64(sat) - mantissaBits
+	if shift <= 1 || shift > amountMask>>mantissaBits {
+		return standingID(order) | 1<<mantissaBits
+	}
+	return standingID(order) | ln.ShortID(shift<<mantissaBits) | ln.ShortID(sat>>shift)&^(topBit|twinBit)
+}
+
+func isForParts(named ln.ShortID) bool {
+	return named&amountMask>>mantissaBits > 0 && named&topBit == 0
+}
+
+// HintsTo returns the route hints of an invoice that names a standing order. One that may need parts names it twice, since
+// a spliced payer splits only between several hints.
+func HintsTo(standing ln.Hop) [][]ln.Hop {
+	if !isForParts(standing.Channel) {
+		return [][]ln.Hop{{standing}}
+	}
+	twin := standing
+	twin.Channel |= twinBit
+	return [][]ln.Hop{{standing}, {twin}}
 }

@@ -86,10 +86,40 @@ func (r *request) ridersAs(v op.Splice) (rows []op.Splice) {
 // finishRiders ends them as their request is ending.
 func (r *request) finishRiders(v op.Splice) {
 	for i, row := range r.ridersAs(v) {
-		r.asRequest(r.Riders[i]).handOverPush(&row)
-		r.sp.node.Store.Put(requestKey(row.Channel, row.Key), codec.Marshal(&row))
-		r.sp.host.Raise((*events.SpliceChanged)(&row))
+		r.finishRider(r.Riders[i], &row)
 	}
+}
+
+func (r *request) finishRider(other rider, row *op.Splice) {
+	r.asRequest(other).handOverPush(row)
+	r.sp.node.Store.Put(requestKey(row.Channel, row.Key), codec.Marshal(row))
+	r.sp.host.Raise(new(events.SpliceChanged(*row)))
+}
+
+// riderWith returns the index of the rider that has a key, or -1. It takes a nil request.
+func (r *request) riderWith(key string) int {
+	if r == nil {
+		return -1
+	}
+	return slices.IndexFunc(r.Riders, func(other rider) bool { return other.Splice.Key == key })
+}
+
+// cancelRider takes one out of a request that is in no settlement. Otherwise it can end only with the request.
+func (r *request) cancelRider(key string) (*op.Splice, *op.Error) {
+	sp, i := r.sp, r.riderWith(key)
+	if sp.Forgetful() || !r.queued() || sp.splice.holds(r.ID) {
+		if _, err := sp.CancelSplice(r.Key); err != nil {
+			return nil, err
+		}
+		return FinishedSplice(sp.node.Store, sp.host.Alias(), key), nil
+	}
+	other := r.Riders[i]
+	r.Riders, r.Amount = slices.Delete(r.Riders, i, i+1), r.Amount-other.Push.Amount
+	row := other.Splice
+	row.Status, row.Reason = op.SpliceCancelled, ""
+	r.finishRider(other, &row)
+	sp.advancePushes(nil)
+	return &row, nil
 }
 
 // delivers reports whether a candidate's push has a payment in it.

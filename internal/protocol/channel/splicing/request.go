@@ -182,6 +182,9 @@ func (r *request) noteStatus() {
 			r.Reason, v.Reason = "", ""
 		}
 		r.sp.host.Raise(new(events.SpliceChanged(v)))
+		for _, row := range r.ridersAs(v) {
+			r.sp.host.Raise(new(events.SpliceChanged(row)))
+		}
 	}
 }
 
@@ -191,6 +194,9 @@ func (sp *Splicer) CancelSplice(key string) (*op.Splice, *op.Error) {
 	r := sp.Request
 	if key != "" {
 		r = sp.byKey(key)
+	}
+	if r == nil && sp.Request.riderWith(key) >= 0 {
+		return sp.Request.cancelRider(key)
 	}
 	if r == nil {
 		return nil, op.Errorf(op.NotFound, "channel %v has no unfinished splice to cancel", sp.host.Alias())
