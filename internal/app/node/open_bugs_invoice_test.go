@@ -6,6 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"harborlane.example/spliced/internal/base/ln"
+	"harborlane.example/spliced/internal/bolt/invoice"
 	"harborlane.example/spliced/internal/contract/group"
 	"harborlane.example/spliced/internal/contract/op"
 	"harborlane.example/spliced/internal/lab/openbugs"
@@ -36,8 +37,14 @@ func invoiceWithTwoHubs(t *testing.T, atSeller, atOther ln.Msat) *op.AddInvoice 
 }
 
 func TestAnInvoiceOfAWalletWithTwoHubsMayBuyRoom(t *testing.T) {
-	require.True(t, invoiceWithTwoHubs(t, 5000, 1000).Fallback)
-	require.True(t, invoiceWithTwoHubs(t, 5000, 9000).Fallback)
+	for _, atOther := range []ln.Msat{1000, 9000} {
+		added := invoiceWithTwoHubs(t, 5000, atOther)
+		require.True(t, added.Fallback)
+		written, err := invoice.Decode(added.Text)
+		require.NoError(t, err)
+		require.Len(t, written.Hints, 2)
+		require.Equal(t, []ln.ShortID{2, 3}, []ln.ShortID{written.Hints[0][0].Channel, written.Hints[1][0].Channel}, "the other hub's channel, and the order")
+	}
 }
 
 // To name the seller's order would have the wallet pay for room that it has.

@@ -64,17 +64,18 @@ func (n *Node) buyFor(ctx context.Context, inv *invoice.Invoice, add *op.AddInvo
 	case inv.Amount > p.room(roomiest):
 		return n.orderNow(ctx, inv, add, p, roomiest)
 	case p.Peer != ln.NodeID{}:
-		// It is payable as it is, so it is made even if the hub is away. An order waits for all the parts of its payment, so it is named alone.
+		// It is payable as it is, so it is made even if the hub is away. The order takes the place of that hub's channels.
 		add.Seller = &p.Peer
-		if namesOnly(inv.Hints, p.Peer) || n.sellerSuffices(ctx, p, inv.Amount, roomiest) {
-			n.nameStandingOrder(ctx, inv, add, p)
+		others := slices.DeleteFunc(slices.Clone(inv.Hints), func(hint []ln.Hop) bool { return hint[0].Node == p.Peer })
+		if (len(others) == 0 || n.sellerSuffices(ctx, p, inv.Amount, roomiest)) && n.nameStandingOrder(ctx, inv, add, p) {
+			inv.Hints = append(others, inv.Hints...)
 		}
 	}
 	return "", nil
 }
 
-// sellerSuffices reports whether an invoice needs no other hub than the one that sells it room: that one is online, and has a channel
-// that can take the amount, or else the most. Otherwise the wallet would pay for room that it has.
+// sellerSuffices reports whether the hub that sells room is online, and has a channel that can take the amount, or else the most.
+// Otherwise its order would have the wallet pay for room that it has elsewhere, or wait for parts that have gone that way.
 func (n *Node) sellerSuffices(ctx context.Context, p *Purchase, amount ln.Msat, roomiest *op.Channel) bool {
 	channels, err := n.openChannels(ctx)
 	return err == nil && slices.ContainsFunc(channels, func(c op.Channel) bool {

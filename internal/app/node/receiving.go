@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 
 	"harborlane.example/spliced/internal/base/ln"
@@ -204,9 +203,4 @@ func (n *Node) RequestInvoice(ctx context.Context, r *op.RequestInvoice) (*op.Re
 		return nil, op.Errorf(op.Rejected, "the wallet's answer is not the invoice that was asked for")
 	}
 	return answer, nil
-}
-
-// namesOnly reports whether every hint begins at a peer.
-func namesOnly(hints [][]ln.Hop, peer ln.NodeID) bool {
-	return !slices.ContainsFunc(hints, func(hint []ln.Hop) bool { return hint[0].Node != peer })
 }
