@@ -55,7 +55,10 @@ func TestAWithdrawalLeavesASpliceOutThatIsNotLocked(t *testing.T) {
 	phone := h.phones[0]
 	spendable := h.spliceOutUnheard(phone, op.SpliceNow, nil)
 	h.Mine(2100) // longer than one word from the channel lasts
-	h.order(phone.Node, &op.Withdraw{Key: h.Key(), Script: outside, All: true})
+	require.Equal(t, op.ErrUnlocked, phone.Control().Ask(&op.Withdraw{Key: h.Key(), Script: outside, All: true}))
+	free := phone.Wallet().Spendable
+	require.IsType(t, &op.Error{}, phone.Control().Ask(&op.Withdraw{Key: h.Key(), Script: outside, Amount: free}), "its fee needs that coin")
+	h.order(phone.Node, &op.Withdraw{Key: h.Key(), Script: outside, Amount: free - 5000})
 	h.mine(3)
 	require.Zero(t, spendable())
 	h.export(phone.Node)

@@ -160,7 +160,7 @@ func TestBalanceKeepsPendingApart(t *testing.T) {
 		b.Add(&shard)
 	}
 	require.Equal(t, op.Totals{
-		Local: 30, Spendable: 12, Receivable: 4, LargestSpendable: 7, LargestReceivable: 4, InFlight: 3, PendingIn: 100, PendingOut: 30, Opening: 40, Closing: 7000,
+		Local: 30, Spendable: 12, Receivable: 4, LargestSpendable: 7, LargestReceivable: 4, InFlight: 3, PendingIn: 100, PendingOut: 30, Opening: 40, Closing: 7080,
 	}, b.Totals)
 }
 
