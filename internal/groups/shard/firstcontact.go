@@ -68,9 +68,8 @@ func (s *firstContact) mustWait(call *group.Call) bool {
 	}
 	switch r := request.(type) {
 	case *op.Pay:
-		most := r.Amount + cmp.Or(r.FeeLimit, r.Amount/10)
-		return s.dialling && !s.affords(most, func(peer ln.NodeID) bool { return leadsTo(peer, r) }) ||
-			s.behind && !s.affords(most, func(ln.NodeID) bool { return true })
+		return s.dialling && !s.affords(r.Amount, func(e *entry) bool { return e.Alias == r.Channel || leadsTo(e.Peer, r) }) ||
+			s.behind && !s.affords(r.Amount+cmp.Or(r.FeeLimit, r.Amount/10), func(*entry) bool { return true })
 	case *op.ListChannels:
 		return s.behind && r.Current
 	case *op.RequestSplice:
@@ -87,9 +86,9 @@ func leadsTo(peer ln.NodeID, pay *op.Pay) bool {
 		slices.ContainsFunc(pay.Paths, func(p ln.PaymentPath) bool { return p.Path.Introduction.Node == peer })
 }
 
-func (s *firstContact) affords(amount ln.Msat, by func(peer ln.NodeID) bool) bool {
+func (s *firstContact) affords(amount ln.Msat, by func(*entry) bool) bool {
 	for e := range s.table.All() {
-		if e.Online() && by(e.Peer) && e.SoonSpendable() >= amount {
+		if e.Online() && by(e) && e.SoonSpendable() >= amount {
 			return true
 		}
 	}

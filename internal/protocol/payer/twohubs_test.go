@@ -45,3 +45,17 @@ func TestAPaymentAfterAStartWaitsForTheSlowerHub(t *testing.T) {
 	w.Advance(2 * time.Second)
 	require.Equal(t, op.PaymentSucceeded, far.at(w.phone.Node).Status)
 }
+
+func TestAPaymentAfterAStartWaitsForNoHubThatItDoesNotNeed(t *testing.T) {
+	t.Parallel()
+	w, deadEnd := withDeadEnd(t)
+	named, most := w.invoice(w.payee, small), w.invoice(deadEnd.Far.Node, deadEnd.View().Spendable)
+	w.phone.Crash()
+	deadEnd.Wire.Connect()
+	w.succeeded(most.paidBy(w.phone.Node), 0)
+
+	w.phone.Crash()
+	w.phone.Wire.Connect()
+	named.Channel = w.phone.Alias
+	w.succeeded(named.paidBy(w.phone.Node), price.Fee(small))
+}
