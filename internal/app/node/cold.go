@@ -79,8 +79,9 @@ func (n *Node) surplus(ctx context.Context) (*op.Wallet, ln.Sat, error) {
 	return w, n.cfg.Sweep.Surplus(w.Spendable - w.Kept), nil
 }
 
-// lessMayDo reports whether a withdrawal was refused for its amount.
+// lessMayDo reports whether a withdrawal was refused for its amount. Until the wallet says what it keeps, halving for a lack of
+// funds would take what the rule is to leave.
 func lessMayDo(err error) bool {
 	refusal, ok := errors.AsType[*op.Error](err)
-	return ok && (refusal.Field == "fee_limit_sat" || refusal.Code == op.InsufficientFunds)
+	return ok && (refusal.Field == "fee_limit_sat" || refusal.Code == op.InsufficientFunds && format.Has(format.KeptMoney))
 }

@@ -3,6 +3,7 @@ package node
 import (
 	"cmp"
 	"context"
+	"errors"
 	"slices"
 	"sort"
 
@@ -41,31 +42,36 @@ func (n *Node) QuoteAll(ctx context.Context, r *PayInvoice) (*op.PaymentQuote, e
 	if inv, _ := decodeInvoice(r.Invoice); inv != nil && inv.Amount != 0 {
 		return nil, op.BadField("all", "is for an invoice that has no amount, and this one asks for %d msat", inv.Amount)
 	}
-	var most ln.Msat
-	for _, c := range channels {
-		most += c.Spendable + c.Arriving
-	}
 	least := *r
 	least.Amount = 1
 	pay, err := n.payToQuote(ctx, &least)
 	if err != nil {
 		return nil, err
 	}
-	return n.quoteLargest(ctx, pay, most, 1)
+	return n.quoteLargest(ctx, pay, sendable(channels), 1)
 }
 
 // quoteAllToPayee fetches an invoice and leaves it unpaid, since only that shows the fees of the payee's own hops.
 func (n *Node) quoteAllToPayee(ctx context.Context, r *PayInvoice, channels []op.Channel) (*op.PaymentQuote, error) {
-	most, err := quoteAllToAnyone(channels)
-	if err != nil {
-		return nil, err
+	most := sendable(channels) / wholeSat * wholeSat
+	if most == 0 {
+		return quoteAllToAnyone(channels)
 	}
-	pay, err := n.samplePay(ctx, r.Invoice, most.Amount)
-	if err != nil {
+	pay, err := n.samplePay(lnurl.ForSample(ctx), r.Invoice, most)
+	if refusal, ok := errors.AsType[*op.Error](err); ok && (refusal.Code == op.Rejected || refusal.Field == "amount_msat") {
+		return quoteAllToAnyone(channels) // The payee may take less, or want a comment.
+	} else if err != nil {
 		return nil, err
 	}
 	pay.Channel = r.Channel
-	return n.quoteLargest(ctx, pay, most.Amount, wholeSat)
+	return n.quoteLargest(ctx, pay, most, wholeSat)
+}
+
+func sendable(channels []op.Channel) (sum ln.Msat) {
+	for _, c := range channels {
+		sum += c.Spendable + c.Arriving
+	}
+	return sum
 }
 
 func (n *Node) samplePay(ctx context.Context, code string, amount ln.Msat) (*op.Pay, error) {

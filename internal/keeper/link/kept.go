@@ -25,7 +25,7 @@ type outcome struct {
 // unless the service has answered, and closes any other. kept may be nil.
 //
 // A kept connection can die unnoticed, as when a phone sleeps or changes its network. So if it fails or stays silent, the
-// call is repeated once on a new one. The first answer counts, which makes a link that is only slow no slower.
+// call is repeated on a new one. The first answer counts, which makes a link that is only slow no slower.
 // A *Refusal may be the repeat's, and so leaves it open whether the call has taken effect.
 func (d Dialer) Call(ctx context.Context, kept *Conn, request any) (keep *Conn, answer any, err error) {
 	frame, err := d.Protocol.encode(request, false)
@@ -51,21 +51,35 @@ func (d Dialer) Call(ctx context.Context, kept *Conn, request any) (keep *Conn, 
 			}
 		}
 	}()
-	redial := sync.OnceFunc(func() { calls.Go(func() { second <- d.callAnew(ctx, frame) }) })
+	keptIsOut, repeatIsOut := true, false
+	repeat := func() {
+		if !repeatIsOut {
+			repeatIsOut = true
+			calls.Go(func() { second <- d.callAnew(ctx, frame) })
+		}
+	}
 	silence := time.NewTimer(kept.patienceFor(frame))
 	defer silence.Stop()
 	calls.Go(func() { first <- kept.exchange(ctx, frame) })
 	for {
 		select {
 		case <-silence.C:
-			redial()
+			repeat()
 		case o := <-first:
 			if o.conn != nil || ctx.Err() != nil {
 				return o.conn, o.answer, o.err
 			}
-			redial()
+			keptIsOut = false
+			repeat()
 		case o := <-second:
-			return o.conn, o.answer, o.err
+			if !keptIsOut || o.conn != nil && !errors.Is(o.err, Busy) {
+				return o.conn, o.answer, o.err
+			}
+			if o.conn != nil {
+				o.conn.Close()
+			}
+			repeatIsOut = false // The kept connection may outlast a time in which no new one can be made.
+			silence.Reset(keptWithin)
 		}
 	}
 }

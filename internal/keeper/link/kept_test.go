@@ -17,7 +17,7 @@ type road struct {
 	Dialer
 	dialled, struck atomic.Int32
 	fault           func(net.Conn, []byte) (int, error)
-	down            bool
+	down            atomic.Bool
 }
 
 type onRoad struct {
@@ -37,7 +37,7 @@ func travel(t *testing.T, fault func(net.Conn, []byte) (int, error), play func(r
 	besiege(t, 10, func(s siege) {
 		r := &road{siege: s, fault: fault}
 		r.Dialer = Dialer{Protocol: echoes, Address: s.address, Network: "regtest", Secret: secret(1), Connect: func(context.Context, string) (net.Conn, error) {
-			if r.down {
+			if r.down.Load() {
 				return nil, errors.New("no network")
 			}
 			return onRoad{s.connect(1), r, r.dialled.Add(1)}, nil
@@ -60,8 +60,9 @@ func (r *road) echo(kept *Conn, size int) (_ *Conn, took time.Duration) {
 
 func swallow(_ net.Conn, data []byte) (int, error) { return len(data), nil }
 
+func reset(c net.Conn, _ []byte) (int, error) { c.Close(); return 0, net.ErrClosed }
+
 func TestACallOnADeadConnectionIsRepeatedOnANewOne(t *testing.T) {
-	reset := func(c net.Conn, _ []byte) (int, error) { c.Close(); return 0, net.ErrClosed }
 	for within, fault := range map[time.Duration]func(net.Conn, []byte) (int, error){2 * time.Second: swallow, 0: reset} {
 		travel(t, fault, func(r *road, kept *Conn) {
 			conn, took := r.echo(kept, 1)
@@ -74,14 +75,27 @@ func TestACallOnADeadConnectionIsRepeatedOnANewOne(t *testing.T) {
 	}
 }
 
-func TestACallFailsOnceItsOneNewDialHas(t *testing.T) {
-	travel(t, swallow, func(r *road, kept *Conn) {
-		r.down = true
+func TestACallFailsOnceItsConnectionAndANewDialHave(t *testing.T) {
+	travel(t, reset, func(r *road, kept *Conn) {
+		r.down.Store(true)
 		conn, _, err := r.Call(r.Context(), kept, &echo{})
 		require.EqualError(r, err, "no network")
 		require.Nil(r, conn)
-		require.Error(r, kept.life.Err())
 	})
+}
+
+func TestACallOutlastsADropout(t *testing.T) {
+	const dropout = 2500 * time.Millisecond
+	stall := func(c net.Conn, data []byte) (int, error) { time.Sleep(dropout); return c.Write(data) }
+	for survives, fault := range map[bool]func(net.Conn, []byte) (int, error){true: stall, false: swallow} {
+		travel(t, fault, func(r *road, kept *Conn) {
+			r.down.Store(true)
+			time.AfterFunc(dropout, func() { r.down.Store(false) })
+			conn, took := r.echo(kept, 1)
+			require.Equal(r, survives, conn == kept)
+			require.Less(r, took, dropout+keptWithin)
+		})
+	}
 }
 
 func TestASlowLinkKeepsItsConnection(t *testing.T) {

@@ -85,19 +85,26 @@ func (c *Client) fetchTerms(ctx context.Context, p protocol, u *url.URL, parse f
 	return terms, err
 }
 
+type sampleKey struct{}
+
+// ForSample marks a request for an invoice that will not be paid. It leaves the link's terms for the payment that follows.
+func ForSample(ctx context.Context) context.Context { return context.WithValue(ctx, sampleKey{}, true) }
+
 // callBack runs call with the terms that were shown. If there are none, or they have been refused and so may be out of date, it fetches them.
 func (c *Client) callBack(ctx context.Context, p protocol, u *url.URL, fetch func(context.Context, *url.URL) (*Terms, error), call func(*Terms) error) error {
 	l := linkTo(ctx, p, u)
 	try := func(terms *Terms) error {
 		err := call(terms)
-		if err == nil || hasCode(err, op.Rejected) { // Otherwise the server has not answered, and a repeat needs the same callback.
+		if (err == nil || hasCode(err, op.Rejected)) && ctx.Value(sampleKey{}) == nil { // Otherwise the server has not answered, and a repeat needs the same callback.
 			c.shown.forget(l)
 		}
 		return err
 	}
 	var refused error
 	if terms := c.shown.find(l); terms != nil {
-		if refused = try(terms); !hasCode(refused, op.Invalid) && !errors.As(refused, new(serversRefusal)) {
+		refused = try(terms)
+		// To ask for another invoice does no harm, while a withdrawal that was not clearly refused may be under way.
+		if again := refused != nil && p.tag == paying.tag || hasCode(refused, op.Invalid) || errors.As(refused, new(serversRefusal)); !again {
 			return refused
 		}
 	}

@@ -85,3 +85,25 @@ func TestShownTermsAreBounded(t *testing.T) {
 		require.Nil(t, s.find(link{url: "2"}))
 	})
 }
+
+func TestASampleLeavesALinksTermsForThePayment(t *testing.T) {
+	for _, needsComment := range []bool{false, true} {
+		var taps atomic.Int32
+		host, client := serve(t, func(w http.ResponseWriter, r *http.Request) {
+			switch {
+			case r.URL.Path != "/bill" && taps.Add(1) == 1:
+				fmt.Fprint(w, strings.Replace(termsJSON("http://"+r.Host+"/bill"), "{", `{"commentAllowed":9,`, 1))
+			case r.URL.Path != "/bill" || needsComment && r.FormValue("comment") == "":
+				fmt.Fprint(w, `{"status":"ERROR","reason":"no"}`)
+			default:
+				fmt.Fprint(w, invoiceJSON(t, 1000, metadata))
+			}
+		})
+		address, err := Parse("lnurlp://" + host + "/once")
+		require.NoError(t, err)
+		_, err = client.Invoice(ForSample(t.Context()), address, 1000, "")
+		require.Equal(t, needsComment, err != nil)
+		_, err = client.Invoice(t.Context(), address, 1000, "order 7")
+		require.NoError(t, err)
+	}
+}
