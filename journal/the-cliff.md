@@ -86,3 +86,21 @@ A payment in line is in effect called when its turn comes, and the short advice 
 - A phone whose payment is in line pings every second, as it does for any payment.
 - Past a backlog of 8 s the old order returns, and with it the failures. At 15% past capacity that takes about a minute.
 - A machine's line holds only its own payers. One that is full of payments *to* its peers gives them all the wait, until [its leads move](moving-the-work.md).
+
+## A shorter line
+
+The line of 8 s, with 13 s at worst, broke the promise that an overloaded hub refuses its excess and leaves no HTLC unread for over 5 s. It is now 4.75 s, and the figures above are those of the long one.
+Past it, the excess stays in order of age, and each refused payment is told to come back when it will be as old as those that are being admitted. That breaks parts 3 and 4 of the loop.
+
+These are failed payments in the model, for two seeds. The load lasts a minute, and the capacity is 1.13.
+
+| Line | Past it | 1.19 | 1.24 | 1.30 | 1.40 | Longest attempt, s |
+| --- | --- | --- | --- | --- | --- | --- |
+| 8 s | 0.6.0's rules | 0, 0 | 0, 0 | 0, 0 | 12,998, 11,995 | 14.1 |
+| 3 s | 0.6.0's rules | 944, 0 | 3,106, 532 | 5,212, 6,081 | 18,130, 16,983 | 6.3 |
+| 2 s | In order | 0, 0 | 0, 0 | 2,412, 0 | 20,301, 25,268 | 4.9 |
+| 4.5 s | In order, but first attempts go first once they are few | 0, 0 | 1,882, 107 | 9,928, 5,824 | 19,520, 21,280 | 6.6 |
+| **4.75 s** | **In order** | 0, 0 | 0, 0 | 3,284, 1,724 | 18,950, 13,488 | 6.6 |
+
+The line of 2 s carried 4% less at 1.19, where its p99 was 10 to 15 s against under 5. To tell when first attempts are few, payers must not hold off, which costs each payment one more request.
+The price of the order is that new payments are refused until the backlog has gone, which takes 15 to 20 s after the model's long surge of 1.3. With the long line they waited behind it too.

@@ -238,7 +238,7 @@ func Start(cfg Config) (*Node, error) {
 		Locate: n.locate, Moved: n.moved, Heirs: n.heirsOf, Siblings: n.siblings(), Congested: n.congested(), Gossiper: n.gossiper(), Messenger: n.messenger, Announced: n.announcedAddrs,
 		Route: n.route, Metered: chain.IsLight(cfg.Chain), FullReserve: cfg.AlwaysOn && !cfg.Coordinator, AwaitDial: n.vault.awaitDial, Dial: cfg.Dial, Tap: cfg.Tap, TapTimer: cfg.TapTimer, Panicked: cfg.Host.Panicked(), Log: cfg.Log,
 	})
-	n.admission.Door = n.peers
+	n.admission.Door, n.admission.Restarted = n.peers, n.peers.Restarted
 	pool, gap := 0, uint32(wallet.PhoneGap)
 	if cfg.Coordinator {
 		pool = control.HubPool

@@ -26,6 +26,10 @@ func (r *remote) awaited() bool {
 	return r.negotiating() || slices.ContainsFunc(r.channels, func(e *entry) bool { return e.HasHTLCs() && e.Offering() })
 }
 
+func (r *remote) arriving() bool {
+	return slices.ContainsFunc(r.channels, func(e *entry) bool { return e.Arriving() })
+}
+
 // hold follows a read that has left some of a peer's input. If that lacked a grant, it asks for all the unread
 // HTLCs at once, because they share the signature that follows them.
 func (s *admitter) hold(r *remote) {
@@ -50,7 +54,7 @@ func (s *admitter) hold(r *remote) {
 	case payments == 0:
 	case s.Named.Has(r.id) || r.awaited():
 		s.grant(r, payments)
-	case !s.status.Asking && p.uncommitted > 0: // They have waited with those whose revocation is behind them.
+	case !s.status.Asking && p.active > 0 && r.arriving(): // They have waited with those whose revocation is behind them.
 		s.grant(r, payments)
 	case s.status.Asking && p.active > 0 && s.status.Queueing: // Its payments in flight may need a revocation that comes after these.
 	default:
@@ -67,7 +71,15 @@ func (s *admitter) resume(r *remote) {
 // review ends a peer's wait if older work has come to depend on it.
 func (s *admitter) review(r *remote) {
 	if request := r.payer.waiting; request != nil && r.awaited() {
+		s.leaveLine(r)
 		s.grant(r, request.Payments)
 		s.resume(r)
+	}
+}
+
+// leaveLine withdraws a peer's request, which would otherwise lengthen the line, and use up the peer's share until its turn came.
+func (s *admitter) leaveLine(r *remote) {
+	if request := r.payer.waiting; request != nil {
+		s.report.Withdrawn = append(s.report.Withdrawn, request)
 	}
 }

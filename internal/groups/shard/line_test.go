@@ -29,11 +29,11 @@ func TestPaymentsWaitInLineInOrderAndNobodyIsRefused(t *testing.T) {
 		h.Advance(10 * time.Millisecond)
 	}
 	rig.Equal(h.World, "forwards while it is full", sentHTLCs(h.payee.Far), 2)
-	h.Advance(admission.LongestWait)
+	h.Advance(admission.CountsFor)
 	read := func(payer *rig.End) bool { return len(rig.Sent[*lnwire.RevokeAndAck](payer.Far.Out)) > 0 }
 	h.Must(read(payers[0]) && !read(payers[len(payers)-1]), "the first is read first")
 	for _, p := range held {
-		h.Advance(300 * time.Millisecond)
+		h.Advance(100 * time.Millisecond)
 		p.Settle()
 		p.Succeeds()
 	}
@@ -99,4 +99,38 @@ func TestAPayerThatIsAwaitedAndOverItsShareIsToldToAsk(t *testing.T) {
 	h.Advance(100 * time.Millisecond)
 	p.Succeeds()
 	rig.Equal(h.World, "notices", rig.Sent[*lnwire.Overload](h.phone.Far.Out), []*lnwire.Overload{{Active: true}, {}})
+}
+
+func TestAPayerThatHangsUpInLineKeepsItsShare(t *testing.T) {
+	h := newHubWithALine(t)
+	free := h.fill()
+	p := h.phone.Pay(h.payee, 1000)
+	h.Advance(50 * time.Millisecond)
+	for range 3 {
+		h.phone.Wire.Cut()
+		h.Advance(50 * time.Millisecond)
+		h.phone.Wire.Reconnect()
+		h.Advance(50 * time.Millisecond)
+	}
+	free()
+	free()
+	h.Advance(500 * time.Millisecond)
+	p.Succeeds()
+}
+
+func TestAnHTLCThatAResetRepeatsDoesNotLetItsPayerSkipTheLine(t *testing.T) {
+	h := newHubWithALine(t)
+	rig.Replace(h.phone.Out, func(m *lnwire.CommitmentSigned) []lnwire.Message {
+		h.phone.Out.Release()
+		return []lnwire.Message{&lnwire.UpdateFailHTLC{On: lnwire.On{ID: m.ID}, HTLC: 99}}
+	})
+	first := h.phone.Pay(h.payee, 1000)
+	h.Advance(5 * time.Second)
+	first.Succeeds()
+	rig.Equal(h.World, "HTLCs, with the repeat", sentHTLCs(h.phone), 2)
+
+	h.fill()
+	h.phone.Pay(h.payee, 1000)
+	h.Advance(100 * time.Millisecond)
+	rig.Equal(h.World, "forwards, with the two that filled it", sentHTLCs(h.payee.Far), 3)
 }

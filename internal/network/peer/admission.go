@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"container/list"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"harborlane.example/spliced/internal/base/ln"
@@ -17,6 +18,9 @@ const admissionsPerThread = 64
 // is known only after its handshake, and a caller waits for that only so long.
 const handshakesPerAdmission = 2
 
+// The crowd that follows a restart has rushPlaces times the places, until rushLasts after its line was last long.
+const rushPlaces, rushLasts = 8, time.Second
+
 // admission lets new links reach their shards no faster than the shards answer. In a storm the rest
 // wait here, where they cost nothing and preferred peers can go first, and not in front of payments.
 type admission struct {
@@ -28,6 +32,8 @@ type admission struct {
 	longQueue int
 	credits   chan struct{}
 	slowStart *slowStart
+	// rushed is when the line last had the crowd that follows a restart, or nil.
+	rushed atomic.Pointer[time.Time]
 
 	mu            sync.Mutex
 	inside        int
@@ -84,12 +90,50 @@ func (a *admission) prefers(peer ln.NodeID) bool {
 	return preferred
 }
 
+// noteLine is given the number of callers in line, before each handshake. A full network needs a slower door, and fewer requests.
+func (a *admission) noteLine(now time.Time, waiting int, congested bool) {
+	if congested {
+		a.rushed.Store(nil)
+	} else if a.slowStart.restarting(now, waiting) {
+		a.rushed.Store(new(now))
+		a.mu.Lock()
+		defer a.mu.Unlock()
+		a.fill()
+	}
+}
+
+// Restarted reports whether the crowd that follows a restart has waited at the door so lately.
+func (m *Manager) Restarted(within time.Duration) bool { return m.admission.rushedWithin(within) }
+
+func (a *admission) rushedWithin(d time.Duration) bool {
+	at := a.rushed.Load()
+	return at != nil && time.Since(*at) < d
+}
+
+func (a *admission) rushing() bool { return a.rushedWithin(rushLasts) }
+
+// hasPlace needs mu.
+func (a *admission) hasPlace() bool {
+	return a.inside < a.most || a.inside < rushPlaces*a.most && a.rushing()
+}
+
+// fill gives the free places to those that wait. It needs mu.
+func (a *admission) fill() {
+	for a.first.Len()+a.others.Len() > 0 && a.hasPlace() {
+		next := cmp.Or(a.first.Front(), a.others.Front()).Value.(*ticket)
+		next.leaveQueue()
+		next.admit()
+	}
+}
+
 // paceHandshake returns when another handshake may begin, or false if stop closes first. Unpaced, a crowd's
 // handshakes would take the processor from the shards, only for its links to wait here.
 func (a *admission) paceHandshake(stop <-chan struct{}) bool {
-	// Each wait lets a few through, which then share a batch on the curve.
-	if delay := a.slowStart.delay(time.Now()); delay > 0 && !sleep(delay+handshakeTick, stop, nil) {
-		return false
+	if !a.rushing() {
+		// Each wait lets a few through, which then share a batch on the curve.
+		if delay := a.slowStart.delay(time.Now()); delay > 0 && !sleep(delay+handshakeTick, stop, nil) {
+			return false
+		}
 	}
 	a.mu.Lock()
 	long := len(a.waiting) >= a.longQueue
@@ -111,7 +155,7 @@ func (a *admission) ask(peer ln.NodeID) (t *ticket, waits bool) {
 	defer a.mu.Unlock()
 	t = &ticket{a: a, peer: peer, called: make(chan struct{})}
 	switch _, preferred := a.preferred[peer]; {
-	case a.inside < a.most:
+	case a.hasPlace():
 		t.admit()
 	case preferred:
 		t.join(&a.first)
@@ -160,10 +204,6 @@ func (t *ticket) release() {
 		t.expiry = nil
 		a.inside--
 		a.slowStart.observe(time.Since(t.admitted))
-		if front := cmp.Or(a.first.Front(), a.others.Front()); front != nil {
-			next := front.Value.(*ticket)
-			next.leaveQueue()
-			next.admit()
-		}
+		a.fill()
 	}
 }

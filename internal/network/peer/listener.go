@@ -37,6 +37,7 @@ func (m *Manager) Serve(listener net.Listener) error {
 	defer line.close()
 	m.running.Go(func() {
 		for socket := line.next(); socket != nil; socket = line.next() {
+			m.admission.noteLine(time.Now(), line.length(), m.Congested())
 			m.admit(socket)
 		}
 	})

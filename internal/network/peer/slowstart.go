@@ -1,6 +1,7 @@
 package peer
 
 import (
+	"cmp"
 	"runtime"
 	"sync"
 	"time"
@@ -16,6 +17,10 @@ const (
 	// For takeoverWindow after a machine takes over a shard, takeoverBurst more for each core need not wait. The peers that
 	// dial at once are those with a payment waiting, since the idle ones spread their dials by themselves.
 	takeoverBurst, takeoverWindow = 800, 3 * time.Second
+	// After a restart of the whole hub, the callers have the oldest payments, and those that are linked wait for payees among them. So for
+	// restartWindow after a machine's first takeover, a line that would take over a second at the least rate goes before payments.
+	// That begins after rushAfter, by when a network that cannot carry it has shown so.
+	rushAfter, restartWindow = 2 * time.Second, 30 * time.Second
 	// handshakeTick is added to each wait for a turn.
 	handshakeTick = 5 * time.Millisecond
 	// The rate is multiplied or divided by rateStep in each ratePeriod.
@@ -43,6 +48,7 @@ type slowStart struct {
 	// exempt is how many more handshakes skip the limiter until exemptUntil.
 	exempt      int
 	exemptUntil time.Time
+	firstLed    time.Time
 }
 
 func newSlowStart(cores int) *slowStart {
@@ -57,6 +63,15 @@ func (s *slowStart) tookOver(now time.Time) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.exempt, s.exemptUntil = takeoverBurst*s.cores, now.Add(takeoverWindow)
+	s.firstLed = cmp.Or(s.firstLed, now)
+}
+
+// restarting reports whether so many callers in line are the crowd that follows a restart.
+func (s *slowStart) restarting(now time.Time, waiting int) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	led := now.Sub(s.firstLed)
+	return rate.Limit(waiting) > s.least && led >= rushAfter && led < restartWindow
 }
 
 // delay returns how long the next handshake has to wait.

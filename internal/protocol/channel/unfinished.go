@@ -25,6 +25,9 @@ type Unfinished struct {
 // HasHTLCs reports whether any payment has yet to be finished off chain.
 func (c *Channel) HasHTLCs() bool { return c.isOpen() && len(c.commits.HTLCs()) > 0 }
 
+// Arriving reports whether an HTLC of the peer's still needs its signature or its revocation.
+func (c *Channel) Arriving() bool { return c.isOpen() && c.commits.Arriving() }
+
 // PaymentsChanged reports whether the channel's payments have changed since the last Save.
 func (c *Channel) PaymentsChanged() bool { return c.commits.Changed() }
 

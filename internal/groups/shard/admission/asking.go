@@ -10,10 +10,10 @@ const (
 	askRatio = 2
 	// Nor is one of surgeExcess times the most that the machine has lately carried, once it has lasted for surgeLasts,
 	// which a backlog that is read all at once does not, and its line is longer than shortLine.
-	// Nor is any excess, once its line is longer than longestLine.
+	// Nor is any excess, once its line is longer than longestLine, which leaves the last in it time to be read.
 	surgeExcess            = 1.3
 	surgeLasts             = 800 * time.Millisecond
-	shortLine, longestLine = 400 * time.Millisecond, 8 * time.Second
+	shortLine, longestLine = 400 * time.Millisecond, LongestWait - 250*time.Millisecond
 	// Payers stop asking once new payments have been under calmExcess times the throughput for calmTime, with a backlog
 	// that a line can hold. That allows for what the requests cost.
 	calmExcess = 1.5
@@ -39,6 +39,8 @@ type asking struct {
 	calm, surge time.Duration
 	// storm says that other work is the likely cause.
 	storm bool
+	// overflow says that a small excess has outgrown the line, which now goes on at the payers.
+	overflow bool
 }
 
 func (l *limiter) setAsking(on bool) {
@@ -68,10 +70,14 @@ func (l *limiter) reviewAsking(length time.Duration) {
 			a.surge = min(a.surge, 0)
 		}
 		l.setAsking(l.active && (line > longestLine || line > shortLine && a.surge >= surgeLasts))
+		if a.on && l.quickDemand < surgeExcess*most {
+			a.overflow, a.long = true, longestLine
+		}
 		return
 	}
 	a.age += length
-	if !l.cold || l.worked >= longestStorm {
+	starting := p.restarted || l.cold && l.worked < longestStorm
+	if !starting {
 		a.excess += time.Duration(max(l.quickDemand/most-surgeExcess, 0) * float64(length))
 	}
 	switch {
@@ -82,7 +88,8 @@ func (l *limiter) reviewAsking(length time.Duration) {
 	default:
 		a.calm += length
 	}
-	a.storm = a.excess < floodExcess && (l.cold && l.worked < longestStorm || l.window.throughput < most/2)
+	a.overflow = a.overflow && a.excess < floodExcess && p.backlog < longBacklog
+	a.storm = a.excess < floodExcess && (starting || l.window.throughput < most/2)
 	l.setAsking(l.active && a.calm < calmTime)
 }
 
@@ -98,10 +105,8 @@ func (l *limiter) longestRetry() time.Duration {
 	}
 }
 
-// patience is for an HTLC that joins the line now. If its payer was not told to ask, it must outlast the longest line.
-func (l *limiter) patience() time.Duration {
-	if l.asking.on && !l.atOnset() {
-		return LongestWait
-	}
-	return longestLine + LongestWait
-}
+// inOrder reports whether refused payments are served strictly by age.
+func (l *limiter) inOrder() bool { return l.asking.storm || l.asking.overflow }
+
+// lineFirst reports whether the HTLCs in line were sent before their payers were told to ask, and so are the oldest.
+func (l *limiter) lineFirst() bool { return l.atOnset() || l.asking.overflow && l.asking.age < LongestWait }

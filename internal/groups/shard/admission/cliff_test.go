@@ -73,3 +73,54 @@ func TestAFloodIsNotTakenForAStormWhenTheThroughputFalls(t *testing.T) {
 	m := s.run()
 	assert.Less(t, total(m.asked[20:30]), 3*10*modelCapacity)
 }
+
+func TestAnExcessThatOutgrowsTheLineIsRefusedAndServedInOrder(t *testing.T) {
+	m := threeMachines(0, between(0.55, 1.1*fullCapacity, 10*second, time.Minute), steady(1)).run()
+	assert.Positive(t, total(m.refused[:]))
+	assert.Less(t, m.admitted[len(m.admitted)-1], LongestWait+2*second, "the longest attempt")
+	assert.Zero(t, m.abandoned)
+}
+
+func TestNoHTLCWaitsUnreadForLongerThanLongestWait(t *testing.T) {
+	c, sent := FixedLine(1).Join(), &Request{Payments: 1, Sent: true}
+	c.Exchange(epoch, Report{InFlight: 1, Requests: []*Request{sent}})
+	_, decided := c.Exchange(epoch.Add(LongestWait), Report{InFlight: 1})
+	require.Equal(t, []*Request{sent}, decided)
+}
+
+func TestAWithdrawnRequestLeavesTheLineAndIsNoRefusal(t *testing.T) {
+	c, sent := FixedLine(1), &Request{Payments: 1, Sent: true}
+	client := c.Join()
+	client.Exchange(epoch, Report{InFlight: 1, Requests: []*Request{sent}})
+	_, decided := client.Exchange(epoch.Add(PollEvery), Report{InFlight: 1, Withdrawn: []*Request{sent}})
+	require.Equal(t, []*Request{sent}, decided)
+	_, refused := c.Figures()
+	require.Zero(t, refused)
+	require.Zero(t, c.queue.unread)
+}
+
+// The machine is so busy with requests that its waits are long whatever it admits.
+func TestAfterARestartPaymentsAreAdmittedAmidRequestsAndTheOldestComeBackFirst(t *testing.T) {
+	const asksPerSecond = 5000
+	client := (&Controller{Restarted: func(time.Duration) bool { return true }}).Join()
+	status, _ := client.Exchange(epoch, Report{})
+	require.True(t, status.Asking, "before any HTLC is sent")
+	waits, admitted := map[time.Duration]time.Duration{}, 0
+	for lasted := PollEvery; lasted < 10*second; lasted += PollEvery {
+		report := Report{InFlight: 200, Probes: 1, Waited: 300 * time.Millisecond, Arrived: 1}
+		for i := range asksPerSecond * PollEvery / second {
+			report.Requests = append(report.Requests, &Request{Payments: 1, Age: i % 2 * 15 * second})
+		}
+		_, decided := client.Exchange(epoch.Add(lasted), report)
+		for _, r := range decided {
+			if !r.Admitted {
+				waits[r.Age] = r.RetryAfter
+			} else if lasted > 5*second {
+				admitted++
+			}
+		}
+	}
+	assert.Greater(t, admitted, 5*asksPerSecond/20)
+	assert.Less(t, waits[15*second], second)
+	assert.Equal(t, stormRetry, waits[0])
+}

@@ -8,6 +8,7 @@
 package admission
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"sync"
@@ -44,8 +45,9 @@ type Report struct {
 	Waited time.Duration
 	Probes int
 	// Capped says that it has refused a payment because of Status.PerPeer.
-	Capped   bool
-	Requests []*Request
+	Capped bool
+	// Withdrawn are requests that need no room any more. They are decided soon, and count as no refusal.
+	Requests, Withdrawn []*Request
 }
 
 // Status is the state of a machine.
@@ -54,7 +56,7 @@ type Status struct {
 	Limiting, Asking bool
 	// PerPeer is the most payments that one peer may then have in flight or undecided.
 	PerPeer int
-	// RetryAfter is how long a refused payment should wait.
+	// RetryAfter is how long a payment should wait that is refused, unless its Request says otherwise.
 	RetryAfter time.Duration
 	// Queueing says that an HTLC which arrives unasked will have to wait.
 	Queueing bool
@@ -76,6 +78,8 @@ type Controller struct {
 	NetworkWait func() time.Duration
 	// Door, if set, says what a full network is doing to the machine's callers.
 	Door Door
+	// Restarted, if set, reports whether the crowd that follows a restart has been at the door so lately.
+	Restarted func(within time.Duration) bool
 
 	mu      sync.Mutex
 	clients []*Client
@@ -179,26 +183,36 @@ func (s *Client) Exchange(now time.Time, report Report) (status Status, decided 
 	for _, r := range report.Requests {
 		r.client, r.patience = s, askWait
 		if r.Sent {
-			r.patience = c.limiter.patience()
+			r.patience = LongestWait
 		}
 		c.queue.push(r, now)
 	}
+	for _, r := range report.Withdrawn {
+		r.withdrawn, r.patience = true, 0
+	}
 	p := &c.limiter.period
 	p.line, p.backlog, p.retryAfter = c.queue.line(now), c.queue.backlog, c.refusals.level(now)
+	p.restarted = c.Restarted != nil && c.Restarted(longestStorm)
 	c.limiter.observe(now, report, c.inFlight, c.NetworkWait)
 	if c.Door != nil && c.Door.KeptOut(giveWayFor) {
 		c.limiter.giveWay()
 	}
 	// A peer that must ask pings five times less often, so on a full network they ask even if all are admitted.
-	congested := c.Door != nil && c.Door.Congested()
-	if congested && c.limiter.active {
+	// So they do as they return after a restart, when they bring more than a line can hold, and the oldest must go first.
+	crowded := c.Door != nil && c.Door.Congested() || c.Restarted != nil && c.Restarted(returnTime)
+	if crowded && c.limiter.active {
 		c.limiter.insist()
 	}
 	c.decide(now)
 	decided, s.decided = s.decided, nil
 	status = Status{
-		Asking: c.limiter.asking.on || congested, PerPeer: math.MaxInt32,
+		Asking: c.limiter.asking.on || crowded, PerPeer: math.MaxInt32,
 		RetryAfter: max(c.refusals.level(now), shortestRetry), Queueing: c.queue.holdsUp(now), Rate: c.limiter.rate,
+	}
+	for _, r := range decided {
+		if !r.Admitted {
+			r.RetryAfter = cmp.Or(r.RetryAfter, status.RetryAfter)
+		}
 	}
 	if c.limiter.active {
 		status.PerPeer = max(int(c.limiter.limit)/peerShare, leastPerPeer)
@@ -219,16 +233,21 @@ func (c *Controller) inFlight(now time.Time) (total int) {
 
 // decide admits requests while there is room, and refuses those that have waited too long.
 func (c *Controller) decide(now time.Time) {
-	if !c.limiter.asking.on {
+	switch a := c.limiter.asking; {
+	case !a.on:
 		c.queue.backlog = 0
+	case a.overflow && a.age == 0:
+		c.queue.backlog = longestLine
 	}
-	c.queue.inOrder = c.limiter.asking.storm
+	c.queue.inOrder = c.limiter.inOrder()
 	if c.queue.empty() {
 		return
 	}
 	for inFlight := c.inFlight(now); !c.queue.empty() && c.hasRoom(now, inFlight); {
-		r := c.queue.pop(c.limiter.atOnset())
-		c.admissions.add(now, r.Payments, paceRatio*c.limiter.capacity())
+		r := c.queue.pop(c.limiter.lineFirst())
+		if c.limiter.active { // Otherwise nothing bounds the bucket, and a limit that is then set would admit nobody for seconds.
+			c.admissions.add(now, r.Payments, paceRatio*c.limiter.capacity())
+		}
 		if r.Sent {
 			c.limiter.period.released += r.Payments
 		}
@@ -237,11 +256,24 @@ func (c *Controller) decide(now time.Time) {
 	}
 	c.queue.expire(now, func(r *Request) {
 		r.client.decided = append(r.client.decided, r)
-		c.limiter.period.refused = true
-		c.refused++
-		c.refusals.add(now, 1, c.retryRate(now))
-		c.refusals.spill(now, c.limiter.longestRetry())
+		if !r.withdrawn {
+			c.refuse(now, r)
+		}
 	})
+}
+
+// refuse says when a payment should come back. After a restart or behind a full line, that is when it will be as old as those that are admitted.
+func (c *Controller) refuse(now time.Time, r *Request) {
+	c.limiter.period.refused = true
+	c.refused++
+	longest := c.limiter.longestRetry()
+	if c.queue.inOrder && (c.limiter.asking.overflow || c.limiter.period.restarted) {
+		c.refusals.until = now.Add(min(c.queue.backlog, longest))
+		r.RetryAfter = max(min(c.queue.backlog-r.Age, longest), shortestRetry)
+		return
+	}
+	c.refusals.add(now, 1, c.retryRate(now))
+	c.refusals.spill(now, longest)
 }
 
 // retryRate is how many refused payers should come back in a second.

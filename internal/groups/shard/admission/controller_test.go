@@ -19,6 +19,9 @@ func TestASurgeKeepsTheMachineFullAndIsSoonOver(t *testing.T) {
 		assert.Greater(t, m.leanest(17, 35), 0.9)
 		m.staysFast(t, peak)
 		assert.Zero(t, total(m.asked[75:]), "10 s after the last retry, nobody asks")
+		if peak < 2 {
+			assert.Zero(t, total(m.refused[:]), "a line holds it")
+		}
 		if peak == 4 {
 			assert.Less(t, total(m.refused[40:]), 50*modelCapacity/2/100, "the backlog does not hold up new payments")
 		}
@@ -32,9 +35,8 @@ func (m *model) staysFast(t *testing.T, peak float64) {
 	if peak >= 2 {
 		assert.Less(t, m.p99(), 1500*time.Millisecond)
 	} else {
-		assert.Less(t, m.p99(), longestLine+1500*time.Millisecond)
+		assert.Less(t, m.p99(), LongestWait+1500*time.Millisecond)
 		assert.Zero(t, m.abandoned)
-		assert.Zero(t, total(m.refused[:]))
 	}
 }
 
@@ -106,7 +108,7 @@ func TestLastingWorkOfAnotherKindLowersTheLimit(t *testing.T) {
 	assert.Greater(t, m.leanest(20, 80), 0.4)
 	assert.Less(t, percentile(m.inFlight, 85), 1500*time.Millisecond)
 	assert.Positive(t, total(m.asked[40:50]), "a line cannot hold it")
-	assert.Less(t, m.p99(), longestLine+1500*time.Millisecond)
+	assert.Less(t, m.p99(), LongestWait+1500*time.Millisecond)
 	assert.Less(t, percentile(m.attemptsFrom(35), 85), 1500*time.Millisecond, "once payers ask, the line is gone")
 }
 

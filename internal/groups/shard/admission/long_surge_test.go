@@ -17,7 +17,11 @@ func TestALongSurgeKeepsAdmittedPaymentsFastAndIsSoonOver(t *testing.T) {
 		m := longSurge(seed, peak).run()
 		assert.Greater(t, m.leanest(11, 60), 0.9, "goodput at %v times the capacity", peak)
 		m.staysFast(t, peak)
-		assert.Less(t, total(m.refused[65:100]), 35*modelCapacity/100, "5 s after the surge, new payments go through")
+		if peak >= 2 {
+			assert.Less(t, total(m.refused[65:100]), 35*modelCapacity/100, "5 s after the surge, new payments go through")
+		} else {
+			assert.Less(t, total(m.refused[80:100]), 20*modelCapacity/100, "new payments go through once the older ones have")
+		}
 		assert.Zero(t, total(m.asked[100:]), "nobody asks once the retries have ended")
 	}
 }

@@ -186,7 +186,7 @@ func (m *model) work(c *machine, speed float64) {
 		m.limited[m.now/time.Second]++
 	}
 	for _, r := range decided {
-		m.answer(r.Peer.(*payment), r.Admitted, status.RetryAfter)
+		m.answer(r.Peer.(*payment), r.Admitted, r.RetryAfter)
 	}
 }
 

@@ -9,11 +9,12 @@ import (
 const (
 	// A payer that has asked is answered within askWait, since it costs little to ask again.
 	askWait = 200 * time.Millisecond
-	// LongestWait is for an HTLC that has been sent although payers must ask. To fail it costs half as much as to forward it.
+	// LongestWait is for an HTLC that has been sent without asking. To fail it costs half as much as to forward it.
 	LongestWait = 5 * time.Second
 	// Up to shortBacklog, every payment waits its turn. Past that, the oldest would use all the capacity for
 	// as long as their payers kept trying, and every payment would be late. So first attempts are then favoured.
-	shortBacklog = 4 * time.Second
+	// A backlog that has grown slowly, or in a storm, may still clear, and is served in order up to longBacklog.
+	shortBacklog, longBacklog = 4 * time.Second, 20 * time.Second
 	// A kind that is favoured leaves one turn in so many to the rest.
 	turns = 4
 	// The backlog is the mean age of about so many retries that were admitted last.
@@ -30,14 +31,16 @@ type Request struct {
 	// Peer and ID are for the shard's own use.
 	Peer any
 	ID   uint64
-	// Admitted is the decision.
-	Admitted bool
+	// Admitted is the decision, and RetryAfter how long the payer of one that is refused should wait.
+	Admitted   bool
+	RetryAfter time.Duration
 
 	client *Client
 	queued time.Time
 	rank   int64
 	// patience is how long it may wait for room.
-	patience time.Duration
+	patience  time.Duration
+	withdrawn bool
 }
 
 // lane is a heap of requests of one kind, with the lowest rank first.
@@ -62,7 +65,7 @@ type queue struct {
 	popped, asked int
 	// backlog is how long refused payments have lately waited in all.
 	backlog time.Duration
-	// inOrder says that it will clear, however long it is.
+	// inOrder says that the oldest go first, even past shortBacklog.
 	inOrder bool
 	expired time.Time
 	// unread counts the payments of the requests that are Sent.
@@ -99,10 +102,10 @@ func (q *queue) push(r *Request, now time.Time) {
 }
 
 // pop takes the next request. The queue must not be empty.
-// At the onset of an overload, the HTLCs that were sent before their payers heard of it all go first.
-func (q *queue) pop(onset bool) *Request {
+// With lineFirst, all HTLCs that were sent go before those that are asked for.
+func (q *queue) pop(lineFirst bool) *Request {
 	q.popped++
-	if len(q.sent) > 0 && (onset || q.popped%turns != 0) || len(q.first)+len(q.retries) == 0 {
+	if len(q.sent) > 0 && (lineFirst || q.popped%turns != 0) || len(q.first)+len(q.retries) == 0 {
 		r := heap.Pop(&q.sent).(*Request)
 		q.unread -= r.Payments
 		return r
@@ -112,7 +115,11 @@ func (q *queue) pop(onset bool) *Request {
 		return heap.Pop(&q.first).(*Request)
 	}
 	r := heap.Pop(&q.retries).(*Request)
-	q.backlog += (min(r.Age, 2*shortBacklog) - q.backlog) / backlogMemory
+	oldest := 2 * shortBacklog // The age is the payer's word.
+	if q.inOrder {
+		oldest = longBacklog + shortBacklog
+	}
+	q.backlog += (min(r.Age, oldest) - q.backlog) / backlogMemory
 	return r
 }
 

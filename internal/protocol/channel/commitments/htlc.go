@@ -227,6 +227,11 @@ func (s *State) fold(d *draft) {
 	s.erase(func(h *HTLC) bool { return h.removedBy(final) })
 }
 
+// Arriving reports whether an incoming HTLC has yet to become irrevocable.
+func (s *State) Arriving() bool {
+	return slices.ContainsFunc(s.htlcs, func(h *HTLC) bool { return h.Incoming && !h.addedBy(s.acked.cut) })
+}
+
 // passOn hands over the incoming HTLCs that the peer's revocation has made irrevocable. before is
 // what acked held until now.
 func (s *State) passOn(d *draft, before cut) {
