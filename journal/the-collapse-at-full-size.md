@@ -72,3 +72,25 @@ The logs of that run say more than we first read in them.
 ## Does it recover with that fix?
 
 One host shows the fix only with a few thousand descriptors and no network. So `million.toml` runs once more, at 20fe5a18, on five machines and eighteen hosts of peers as before.
+
+**It recovered, but this run does not test the fix, and the workload still fails.** No machine refused a peer, and none was slow during the failure.
+
+| `million.toml` | 1f9a42eb | 20fe5a18 |
+| --- | --- | --- |
+| Failed, of 3,601,623 | 404,147 | 36,327 |
+| Most peers connected under load | 79,000 | About 52,000 |
+| Every shard answered | 1.4 s | 1.3 s |
+| The drain | Never ended | 32 s |
+| Books | None wrong | Exact |
+
+The failures are probably the lab's. They follow the peak of the load and not the power cut: 7,279 were of payments that began in the 40 s before it. One host of the peers had 5 of its 8 cores withheld throughout, and 60% of the slow payments passed through it.
+27,267 gave up on their own channel, with at most seven attempts each in 30 s, where a phone that has a processor makes over thirty. The result does not say on which hosts they ran, so this is not proved.
+The returning machine got its first lead 30 s after it was back. Five of its first eleven were not its own, and it handed them back within 20 s, which cut their peers off twice.
+
+The fix itself is shown on one host, with the workload at a twenty-fifth of its size and 640 descriptors for peers on each machine. One machine loses power, another gets a fifth of its core, and a sixth more phones come online. Each is one run.
+
+| Hub and peers | Failed, of 54,544 | Machines that refused peers | Longest convergence | Verdict |
+| --- | --- | --- | --- | --- |
+| 0.6.0 | 0 | 2 | 6.2 s | Fails its clear p99, with 1,136 ms |
+| eb38bdd9 | 299 | 3 | 50.6 s | Fails |
+| With the fix | 0 | 0 | 1.9 s | Passes |
