@@ -20,6 +20,7 @@ Each figure is one run. The script looks every 5 s, and wants 10 s of goodput.
 The first version also made the alert for a blocked group wait until such a leader had stepped down. `TestAHubWithOneMachineDeadOutlivesRestarts` caught that.
 
 **Still open.** With the cards 85% used, new peers are served again within 60 to 70 s. Those of 0.6.0 have their links after 45 to 57 s, but make only half of their payments at 75 s. [The design](../a-full-network.md#with-the-cards-85-used) has the runs.
+Two later runs, on a busy host, were worse: one had all its links after about 65 s, the other not by 75 s, and both made a tenth of their payments or fewer.
 `TestOpenBugACrowdIsInWithinAMinuteThoughItsSYNsTakeMostOfTheNetwork` plays that card on a crude model, in which the crowd never gets in. At full size on separate machines, the three zones no longer collapse.
 
 **Tests.** `TestAStallIsCongestionOnlyAfterALoss`, `TestABurstThatABusyLinkRepairsIsNoLoss`, `TestALossThatHasHealedExplainsASilenceOnlyInACrowd`, `TestTheUsualCallersOfALargeHubAreNotKeptOutOfAFullNetwork`, `TestAMachineIsNotSlowForTheQueueThatACrowdHasLeft`,

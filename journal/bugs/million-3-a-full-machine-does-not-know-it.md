@@ -14,6 +14,8 @@
 **Fix.** A door that refuses callers and gains no links counts as full (`peer/jam.go`). Descriptors come before speed in the plan (`balance/crowd.go`). A refused peer asks one other machine, and nobody is relayed to a full one.
 
 **Tests.** `TestAMachineWhoseLastPlacesAreHeldByCallersCountsAsFull`, `TestADoorIsJammedOnlyIfItRefusesCallersAndGainsNoLinks`, `TestASlowMachineLeavesTheSurvivorsOfAFailureRoomForPeers`, `TestAFullMachineGivesLeadsToASlowOneIfNoOtherHasRoom`,
-`TestAMachineThatIsStillCopyingTakesLeadsFromOneThatIsNearlyFull`, `TestLeadsDoNotGoToAndFroBetweenMachinesThatAreAboutFull`, `TestAPeerThatItsLeaderRefusesAsksOneOtherMachine` and `TestNobodyIsRelayedToAFullMachine`.
+`TestAMachineThatIsStillCopyingTakesLeadsFromOneThatIsNearlyFull`, `TestAPeerThatItsLeaderRefusesAsksOneOtherMachine` and `TestNobodyIsRelayedToAFullMachine`.
+
+`TestLeadsDoNotGoToAndFroBetweenMachinesThatAreAboutFull` guards the new rules, and passes on the old plan too.
 
 **Cost.** While a machine is away, a slow one may keep shards, whose payments are then slower. Phones of 0.6.0 still ask every machine.

@@ -109,4 +109,6 @@ func (l *limiter) longestRetry() time.Duration {
 func (l *limiter) inOrder() bool { return l.asking.storm || l.asking.overflow }
 
 // lineFirst reports whether the HTLCs in line were sent before their payers were told to ask, and so are the oldest.
-func (l *limiter) lineFirst() bool { return l.atOnset() || l.asking.overflow && l.asking.age < LongestWait }
+func (l *limiter) lineFirst() bool {
+	return l.atOnset() || l.asking.overflow && l.asking.age < LongestWait
+}

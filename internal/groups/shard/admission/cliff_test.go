@@ -108,8 +108,8 @@ func TestAfterARestartPaymentsAreAdmittedAmidRequestsAndTheOldestComeBackFirst(t
 	waits, admitted := map[time.Duration]time.Duration{}, 0
 	for lasted := PollEvery; lasted < 10*second; lasted += PollEvery {
 		report := Report{InFlight: 200, Probes: 1, Waited: 300 * time.Millisecond, Arrived: 1}
-		for i := range asksPerSecond * PollEvery / second {
-			report.Requests = append(report.Requests, &Request{Payments: 1, Age: i % 2 * 15 * second})
+		for i := range int(asksPerSecond * PollEvery.Seconds()) {
+			report.Requests = append(report.Requests, &Request{Payments: 1, Age: time.Duration(i%2*15) * time.Second})
 		}
 		_, decided := client.Exchange(epoch.Add(lasted), report)
 		for _, r := range decided {
