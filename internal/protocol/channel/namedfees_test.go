@@ -96,7 +96,7 @@ func TestOpenBugAHubForwardsMoreWithAClaimWindowThanItCouldTimeOut(t *testing.T)
 		from.Hold(to, smallPayment.Msat())
 		pass(w, 1)
 	}
-	openbugs.Expect(t, "reserve-2", to.View().HTLCs < 4, "a hub forwards only what it could pay to time out in a spike")
+	openbugs.Expect(t, "reserve-2, seeds-138280356", to.View().HTLCs < 4, "a hub forwards only what it could pay to time out in a spike")
 }
 
 // Anybody can make forwards with a claim window, and the hub refuses none while it has a coin.
@@ -131,4 +131,18 @@ func TestPaymentsHeldOnNamedPeersChannelsStopNoOther(t *testing.T) {
 		ends, _ := s.admitted(s.payers[:1])
 		require.Len(t, ends, 1, c)
 	}
+}
+
+// With 6 closes for these 4 peers it is admitted, as TestPaymentsHeldOnNamedPeersChannelsStopNoOther shows.
+func TestOpenBugHeldPaymentsStopANamedPeerOfAHubWithASmallWallet(t *testing.T) {
+	t.Parallel()
+	s := newSmallReserveFor(t, 4, true)
+	s.Fund([]*rig.Node{s.hub}, 4*oneClose)
+	for _, e := range s.payers[1:] {
+		for range 9 {
+			s.admitted([]*rig.End{e})
+		}
+	}
+	ends, _ := s.admitted(s.payers[:1])
+	openbugs.Expect(t, "plumb-3", len(ends) == 1, "a wallet that covers a close for each named peer admits each one's first payment")
 }

@@ -26,7 +26,7 @@ func TestOpenBugAJumpInFeesPricesOutACloseOnASplice(t *testing.T) {
 	paid := fallsSilent(w, cheat, holdMany(w, cheat, 1, 300_000)).paid[0]
 	rig.Equal(w, "the invoice", invoiceStatus(cheat.Far, paid), op.InvoicePaid)
 	w.Chain.SetFeeRate(ln.SatPerVByte(200))
-	openbugs.Expect(t, "money-4", !robs(w, cheat, paid), enforceable)
+	openbugs.Expect(t, "money-4, unlisted-5", !robs(w, cheat, paid), enforceable)
 }
 
 func TestOpenBugAMemberIsRobbedOverASettlementThatTheMarketHasJustLeft(t *testing.T) {
@@ -37,7 +37,7 @@ func TestOpenBugAMemberIsRobbedOverASettlementThatTheMarketHasJustLeft(t *testin
 	hub.Agree(1)
 	moveMarket(w, 25)
 	taken := holdMany(w, hub, 1, 800_000)
-	openbugs.Expect(t, "spike-6", len(taken) == 0 || !robs(w, hub, taken[0]), enforceable)
+	openbugs.Expect(t, "spike-6, unlisted-5", len(taken) == 0 || !robs(w, hub, taken[0]), enforceable)
 }
 
 func TestOpenBugOutputsThatFollowAJumpAtOncePriceOutAClose(t *testing.T) {
@@ -53,7 +53,7 @@ func TestOpenBugOutputsThatFollowAJumpAtOncePriceOutAClose(t *testing.T) {
 		cheat.Hold(cheat.Far, 600_000)
 	}
 	w.Run()
-	openbugs.Expect(t, "guile-7", !robs(w, cheat, paid), enforceable)
+	openbugs.Expect(t, "guile-7, unlisted-5", !robs(w, cheat, paid), enforceable)
 }
 
 func TestOpenBugThePeersFewOutputsComeOnTopOfAFullClose(t *testing.T) {

@@ -19,6 +19,27 @@ var released = lnwire.Offered().Without(lnwire.Allowances)
 // upgrade leaves a channel as it is when an earlier release's records have just been loaded.
 func upgrade(e *rig.End) { e.Tamper(func(c *channel.Channel) { c.Fees.Grace = 0 }) }
 
+// burstAcrossAnUpgrade has a peer sign for small payments that reach its hub only after the upgrade, in a spike. It returns a large one that is held meanwhile.
+func burstAcrossAnUpgrade(w *rig.World, peer *rig.End, payments int) *rig.Payment {
+	hub := peer.Far
+	large := holdMany(w, peer, 1, 450_000)[0]
+	hub.Out.Hold()
+	for range payments {
+		peer.Hold(hub, 600_000)
+	}
+	w.Run()
+	peer.Out.Hold() // its signature for all but the first is lost
+	hub.Out.Release()
+	w.Run()
+	peer.Wire.Cut()
+	moveMarket(w, 50)
+	upgrade(hub)
+	peer.Features = lnwire.Offered()
+	peer.Wire.Reconnect()
+	w.Advance(2 * time.Second)
+	return large
+}
+
 func TestABurstThatWasSignedBeforeTheUpgradeIsTaken(t *testing.T) {
 	for name, open := range map[string]func(t *testing.T) (*rig.World, *rig.End){
 		"past the limit on a child": func(t *testing.T) (*rig.World, *rig.End) { return cheapPair(t, released, true) },
@@ -33,27 +54,24 @@ func TestABurstThatWasSignedBeforeTheUpgradeIsTaken(t *testing.T) {
 			t.Parallel()
 			w, peer := open(t)
 			hub := peer.Far
-			large := holdMany(w, peer, 1, 450_000)[0]
-			hub.Out.Hold()
-			for range 120 {
-				peer.Hold(hub, 600_000)
-			}
-			w.Run()
-			peer.Out.Hold() // its signature for all but the first is lost
-			hub.Out.Release()
-			w.Run()
-			peer.Wire.Cut()
-			moveMarket(w, 50)
-			upgrade(hub)
-			peer.Features = lnwire.Offered()
-			peer.Wire.Reconnect()
-			w.Advance(2 * time.Second)
+			large := burstAcrossAnUpgrade(w, peer, 120)
 			rig.Equal(w, "refusals", len(rig.Sent[*lnwire.Warning](hub.Out)), 0)
 			w.Must(len(rig.Sent[*lnwire.UpdateAddHTLC](peer.Out)) > 100, "they are repeated")
 			large.Settle()
 			large.Succeeds()
 		})
 	}
+}
+
+func TestOpenBugABurstOfOverTwiceTheLimitIsRefusedAfterTheUpgrade(t *testing.T) {
+	t.Parallel()
+	w, peer := cheapPair(t, released, true)
+	burstAcrossAnUpgrade(w, peer, 300)
+	refusals := rig.Sent[*lnwire.Warning](peer.Far.Out)
+	for _, r := range refusals {
+		w.Must(strings.Contains(string(r.Data), "too many HTLCs"), "it is refused for nothing else")
+	}
+	openbugs.Expect(t, "tiller-1", len(refusals) == 0, "what an honest peer has signed before the upgrade is taken", len(refusals))
 }
 
 // The peer stays on its release, so it cannot be told to wait.

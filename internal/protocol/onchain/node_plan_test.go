@@ -170,5 +170,5 @@ func TestAPhoneSavesNearlyAsMuchAsTheBestAllotmentOfItsCoins(t *testing.T) {
 func TestOpenBugScarceCoinsSaveLessThanTheyCould(t *testing.T) {
 	t.Parallel()
 	saved, best := scramble(t, 175)
-	openbugs.ExpectOver(t, "potter-9", best-saved, 0, 1_777_831, "a phone's coins save all that they can pay for")
+	openbugs.ExpectOver(t, "potter-9, wright-4", best-saved, 0, 1_777_831, "a phone's coins save all that they can pay for")
 }

@@ -46,7 +46,7 @@ func TestOpenBugAPaidInvoiceBecomesUnknownWithNoRestore(t *testing.T) {
 	w.closeUnheard(hub)
 	w.Mine(10)
 	status := invoiceOf(hub, p).Status
-	openbugs.Expect(t, "manual-17", status == op.InvoicePaid, "a paid invoice stays paid", status)
+	openbugs.Expect(t, "manual-17, unlisted-40", status == op.InvoicePaid, "a paid invoice stays paid", status)
 }
 
 // punishesForgotten has the payee publish a commitment that was both signed and revoked in the records that the hub loses.
