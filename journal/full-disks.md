@@ -21,7 +21,7 @@ and need a second way to start. The cost is that each try bids only the market's
 **What went wrong.** The first test published nothing: pebble prints the cause of a fatal error into its text, so `errors.Is` found no `ENOSPC`. The store now keeps the cause.
 
 **Evidence.** `TestAHubWhoseDisksAllFillWatchesTheChainAndResumes` gives each of one and of three machines a tmpfs, kills them, and shrinks each file system to what is used. It needs the right to mount. The hub is small and at rest:
-a ballast for a large store, and disks that fill under load, have not been run.
+a ballast for a large store, and disks that fill under load, have not been run. `TestOpenBugADiskThatFillsAgainStopsItsMachine` is the expected failure for a second filling.
 
 ## Memory
 

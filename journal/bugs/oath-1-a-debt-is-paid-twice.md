@@ -11,3 +11,4 @@
 **Tests.** `TestAHubIsNeverBothEndsOfAChannel`, `TestANoteIsNoNewsToTheOtherEndOfAChannelThatAHubHasWithItself` and `TestARestoredHubPaysANoteThatWasSealedByTheLastRelease`.
 
 **Cost.** A hub derives 4,096 public keys once. Seals name the peer only from format 10 on, so that a hub can still go back to 0.6.0 (`TestASealNamesItsPeerOnceTheUpgradeIsFinal`). The other two rules hold at once.
+`TestOpenBugAnUnnoticedRestorePaysNoOldNoteOfAnArchivedChannel` is expected to fail. The other case that is left, of a channel that 0.6.0 had with itself, has no test.

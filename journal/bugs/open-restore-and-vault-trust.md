@@ -19,3 +19,4 @@ So the one party that could use those commitments can also refuse the cure, and 
 **vault-trust.** A phone that went on without its vault would make the seal false, so it stops paying. And no client can tell a store that has gone back from one that has not, unless the client remembers, which a new device does not.
 
 Tests: `TestAnOpenWalletResumesOnlyWithConsentAndWithholdsItsCommitment` and `TestAWalletStopsPayingWithoutItsVaultAndRefillsOneThatHasLostIt` show the behaviour that is intended. `TestOpenBugAPhoneThatIsLostAheadOfItsVaultCostsAClose` is expected to fail.
+So are `TestOpenBugAWalletHasNoPeersWhileItsVaultIsSilent` and `TestOpenBugAnOldStatePassesForSealedIfItsVaultHidesTheRollback`, for vault-trust.

@@ -29,3 +29,4 @@ and the shard lets no peer's stake rise above it. A peer that is over its quota 
 A wallet with less than two closes for each named peer cannot keep every quota, since half stays open to all. It takes held payments through several peers to fill it.
 
 **Test.** `TestPaymentsHeldOnNamedPeersChannelsStopNoOther` replaces the expected failure, and adds three peers that hold at once.
+`TestOpenBugHeldPaymentsStopANamedPeerOfAHubWithASmallWallet` shows the small wallet, and is expected to fail.

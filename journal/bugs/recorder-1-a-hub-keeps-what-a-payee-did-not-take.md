@@ -17,3 +17,4 @@
 **What is left.** A hub that really cannot know what was delivered keeps the surplus as a `gain`, with a warning.
 
 **Tests.** `TestEachOfTwoPayersGetsBackWhatThePayeeDidNotTake`, `TestARefundOutlastsItsPayersChannel` and `TestALoneHubThatRestartsStillRefunds`. `TestARestoredHubRefundsNoPartThatItsLostStateHasPaid` guards the other side: with no `Unsure`, the hub there gives away 95,000 sat.
+`TestOpenBugARestoredHubKeepsAPartThatComesBackByAClose` is expected to fail. There the hub keeps 190,000 sat, which its export has in the `close` row and not as a `gain`.

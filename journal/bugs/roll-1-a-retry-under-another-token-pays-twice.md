@@ -17,3 +17,4 @@ An invoice needs no claim, since its hash is paid once under any key.
 
 **Cost.** A named token's keysend, address, offer, withdrawal, opening, splice or settlement takes one more replicated write, and a row of about 40 bytes besides its key and name. That needs format 10.
 Two tokens can no longer make equal requests under equal keys. A named token's call from 0.6.0 has no claim, so only its retry under that token is safe.
+`TestOpenBugACallFromBeforeFinalizePaysAgainUnderAnotherToken` shows that, and is expected to fail.

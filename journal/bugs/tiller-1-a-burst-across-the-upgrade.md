@@ -16,3 +16,4 @@ That ends for good once we offer or take a payment with over 200,000 sat in flig
 **Cost.** A cheat that has signed nothing since the upgrade can use that room too. At first it had no bound, which was [lantern-4](lantern-4-the-upgrade-excuses-any-burst.md).
 
 **Left to edges-2.** A burst of over twice the limit, one that an older peer signs later, or one that crosses a large payment of ours in the first round trip. Upgrading that peer does not restart its channel.
+`TestOpenBugABurstOfOverTwiceTheLimitIsRefusedAfterTheUpgrade` shows the first of those, and is expected to fail.

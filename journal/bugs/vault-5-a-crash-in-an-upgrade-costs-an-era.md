@@ -28,3 +28,4 @@ The change could only pass with a weaker `TestAnEarlierReleasesOwnFilesAreToldFr
 
 The payer's wait after such an era grew from 12 blocks to 156 with the claim window. **No fix is possible.** The disk is the same whether the lost state never sent the forward, or signed it with a window.
 In the second case the absent payee can claim for 144 blocks after the expiry, and a hub that had refunded the payer sooner would pay for the forward itself.
+`TestOpenBugTheClaimWindowPutsOffTheRefundOfAPaymentThatALoneHubNeverSent` measures those 144 blocks, and is expected to fail.

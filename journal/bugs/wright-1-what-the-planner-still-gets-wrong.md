@@ -13,3 +13,5 @@ One was a fault: a child spent every coin that it held for later claims, and its
 The others are potter-9 and hooper-3, which stay open. So is the rest of wright-3: a claim still evicts a child that three blocks have passed over.
 
 **Why the planner stays.** The same model ran 319 fresh random scenes on real processes, with and without it. With it the phone claimed more in 64 and less in 10: 496.9 million sat against 446.9, for 2.5% more in fees.
+
+**Expected failures.** In `TestOpenBugAClaimThatCanWaitEvictsAChildThatBlocksHavePassedOver` a claim pays 32,315 sat where the market asks 24,375 (wright-3). The rest of wright-4 shares the test of potter-9.
