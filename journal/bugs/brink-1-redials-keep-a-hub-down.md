@@ -23,6 +23,9 @@ The first version also made the alert for a blocked group wait until such a lead
 Two later runs, on a busy host, were worse: one had all its links after about 65 s, the other not by 75 s, and both made a tenth of their payments or fewer.
 `TestOpenBugACrowdIsInWithinAMinuteThoughItsSYNsTakeMostOfTheNetwork` plays that card on a crude model, in which the crowd never gets in. At full size on separate machines, the three zones no longer collapse.
 
+**The power cut at 65% is at the edge of its script.** On a busy host, with new peers, eb38bdd9 held twice, at 60 and 70 s. With brink-3's later changes it held once, at 65 s, and failed once, with 347 of 750 payments a second.
+A third run could not carry its load before the fault. The links came back no later, and the payments relapsed for longer. So few runs cannot say whether those changes are the cause.
+
 **Tests.** `TestAStallIsCongestionOnlyAfterALoss`, `TestABurstThatABusyLinkRepairsIsNoLoss`, `TestALossThatHasHealedExplainsASilenceOnlyInACrowd`, `TestTheUsualCallersOfALargeHubAreNotKeptOutOfAFullNetwork`, `TestAMachineIsNotSlowForTheQueueThatACrowdHasLeft`,
 `TestALeaderThatNobodyCanReplaceOutlastsItsPartnersStall`, `TestASilenceThatLossMayExplainEndsALeadOnlyLate`, `TestAMachineIsCongestedOnlyIfAllItsLinksLoseMuch`, `TestACrowdGetsInThroughANetworkThatItsCallsWouldKeepFull`,
 `TestAFullNetworkHasTheDoorIgnoreACrowdAndThenOpenAgain`, `TestPaymentsGiveWayToACrowdThatAFullNetworkKeepsOut` and `TestNobodyIsTakenForStrandedWhileTheNetworkIsFull`.
