@@ -99,6 +99,8 @@ const (
 	UnmatchedForwards Feature = 10
 	// FoundPreimages is op.FindPreimages.
 	FoundPreimages Feature = 10
+	// UnclosedChannels stores what a peer was paid in a lost channel that has yet to close.
+	UnclosedChannels Feature = 10
 	// NamedCloseFees is the class risk.NamedFees, with its letters and its two rows.
 	NamedCloseFees Feature = 10
 	// TimeoutParts is wallet.Need.Part.

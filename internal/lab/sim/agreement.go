@@ -82,6 +82,8 @@ func (p *payment) checkAfterRestore(stored *op.Payment, invoice op.InvoiceStatus
 		story("cost its payer the money")
 	case invoice == op.InvoicePaid && last.fate == returned && knows(payee) && (repaid == 0 || repaid < last.amount):
 		story("is misreported to its payee")
+	case last.fate == delivered && invoice == op.InvoiceUnknown && p.to.reportedUnfunded():
+		payer.count("first payments not repaid: seeds-27012016, the hub has lost the funding and reports that")
 	case last.fate == delivered && invoice != op.InvoicePaid && (payee.sound() || knows(payee) && invoice != op.InvoiceUnknown && invoice != ""):
 		story("is denied by its payee")
 	case p.forwarded() && first.fate == delivered && last.fate == returned && payee.sound() && (repaid == 0 || repaid < last.amount):

@@ -29,6 +29,8 @@ type channel struct {
 	fundings map[chainhash.Hash]*funding
 	// added has the coins that the latest standard negotiation has named.
 	added []wire.OutPoint
+	// unclosed says that a restored hub has logged that it never closed.
+	unclosed bool
 	// funded says that its first funding has been broadcast.
 	funded bool
 	// closing and forcing say that an operator has asked for that kind of close.

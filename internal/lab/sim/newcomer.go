@@ -226,7 +226,7 @@ func (w *world) checkPurchases() {
 		switch {
 		case len(dear) > 1 && c.sound() || len(dear) > 0 && !c.zeroConf():
 			w.fail("%v was paid for %d times", c, len(dear))
-		case len(c.ends[0].offered) > 0 && w.depth(c.first.at.Hash) < chain.FinalDepth:
+		case len(c.ends[0].offered) > 0 && w.depth(c.first.at.Hash) < chain.FinalDepth && !c.reportedUnfunded():
 			w.fail("%v has carried payments, and its funding was never mined", c)
 		case len(dear) > 0:
 			w.count("channels bought")

@@ -313,6 +313,7 @@ func (l logger) Handle(_ context.Context, r slog.Record) error {
 		return true
 	})
 	l.say(l, "logs: %s", text)
+	l.noteUnclosed(text)
 	if r.Level >= slog.LevelError && l.sound() && !l.superseded && !l.dueAlarm(text) && !l.expectsError(text) {
 		l.fail("%v logged an error: %s", l, text)
 	}

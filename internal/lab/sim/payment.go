@@ -292,6 +292,7 @@ func (p *payment) checkOutcome() {
 	case p.sent && (stored.Preimage != p.preimage || p.intent >= holdThenCancel):
 		payer.fail("%v succeeded without the payee's consent", p)
 	case !payee.sound():
+	case p.sent && status == op.InvoiceUnknown && p.to.reportedUnfunded(): // checkAfterRestore has counted it
 	case p.sent && !p.received:
 		payer.fail("%v succeeded, and the payee has no record of it", p)
 	case p.from.sound() && p.to.sound() && (p.from.forcing || p.to.forcing):

@@ -34,6 +34,7 @@ func (s *lostChannels) claimStrays() {
 	}
 	x.due = false
 	for _, c := range x.strays.News() {
+		s.noteClosed(c)
 		s.claim(c)
 	}
 	if !x.strays.Empty() {

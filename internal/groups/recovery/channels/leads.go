@@ -40,9 +40,12 @@ type lostChannel struct {
 	// Keys is the blob's hint for this channel, if any.
 	Keys onchain.KeyHint `cbor:"5,keyasint,omitzero"`
 	// Twin says that another channel in the blob has the same two payment keys, and so the same First.
-	Twin        bool `cbor:"6,keyasint,omitzero"`
-	peer        ln.NodeID
-	fundingKeys onchain.FundingKeys
+	Twin     bool      `cbor:"6,keyasint,omitzero"`
+	Unclosed *unclosed `cbor:"7,keyasint,omitzero"`
+	// resumed says that the peer has had it open since this leader began, and closed that its funding is known to be spent.
+	resumed, closed bool
+	peer            ln.NodeID
+	fundingKeys     onchain.FundingKeys
 	// marks are the Backup's, once a light phone has needed them.
 	marks [][]byte
 }

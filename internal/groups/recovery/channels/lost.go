@@ -10,11 +10,13 @@ import (
 // lostChannels is the service that finds the closes of channels which the store has no record of, and has their peers close the rest.
 type lostChannels struct {
 	*Host
-	search    *search
-	followUps []*followUp
-	claims    strayClaims
-	receipts  lostReceipts
-	archive   archiveIndex
+	// noneUnclosed says that no lost channel is known to await its close.
+	noneUnclosed bool
+	search       *search
+	followUps    []*followUp
+	claims       strayClaims
+	receipts     lostReceipts
+	archive      archiveIndex
 	// restoredRoom is the bound on strays after a sign of a loss, once this leader has needed it.
 	restoredRoom int
 	// heardAll says that reportStoredProofs has run.
@@ -30,6 +32,7 @@ func (s *lostChannels) start(r *service.Registry) {
 	r.OnBlock(s.findStrays)
 	r.OnBlock(s.noteTip)
 	r.OnBlock(s.findAgreedCloses)
+	r.OnBlock(s.reportUnclosed)
 	r.OnStep(service.Prepare, s.tickFollowUps)
 	r.OnStep(service.Prepare, s.reportStoredProofs)
 	service.OnEvent(r, s.rescanned)

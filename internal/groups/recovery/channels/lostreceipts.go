@@ -84,14 +84,17 @@ func (s *lostReceipts) hear(r *Peer, message lnwire.ChannelMessage) bool {
 		return false
 	}
 	alias := s.Slots.OfKey(r.id[:]).Alias(receiptNonce(m.ID, 0)) // the channels of one funding differ only in their ids' last bytes
+	var received unclosed
 	for i, paid := range m.HTLCs[:min(len(m.HTLCs), len(m.Received))] {
 		if terms := m.Received[i]; !paid.Offered && terms.ID == paid.ID && terms.Expiry == 0 {
 			p := s.Switch.Recovery.NewPayout(r.id, paid.Preimage, terms.Amount.Sat().Msat(), true)
 			p.From = s.Shared.SourceOf(m, i)
 			p.Nonce = receiptNonce(m.ID, paid.ID)
 			s.take(alias, paid.ID, p)
+			received.Hash, received.Amount = paid.Preimage.Hash(), received.Amount+terms.Amount
 		}
 	}
+	s.lost.awaitClose(r.id, m.ID, received)
 	return true
 }
 

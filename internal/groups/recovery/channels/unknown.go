@@ -74,6 +74,7 @@ func (s *lostChannels) disown(r *Peer, m *lnwire.ChannelReestablish) {
 		s.receipts.want(r)
 	}
 	if s.search != nil {
+		s.noteResumed(r.id, m.ID)
 		s.search.leads.suspect(r.id, s.payout(r))
 		s.countOpen(r, max(r.disowned, s.search.leads.open(r.id)))
 	}
