@@ -39,4 +39,19 @@ A guarded phone still lost a payment if it was killed between the preimage and t
 
 **Cost.** A payment of over 100,000 sat to a phone with a tower takes one more round trip to the tower, and 8 signatures for each commitment. Such a phone sends no early notice of a preimage.
 
-**What is left.** Up to 100,000 sat, and any sum while the tower fails (`TestOpenBugAPhoneThatIsKilledAsItSettlesLosesASmallSum`). A threshold of zero would end the first, at that cost for every payment.
+## Small payments
+
+Up to 100,000 sat were still lost if the phone was killed in the 2 s that a payer had to sign, before their claims were uploaded. Both cures were built.
+
+| Option | Result |
+| --- | --- |
+| Hold every preimage until the tower has its claim. That is deleting `mostAheadOfTower` from `mayReveal` | It ends the loss while the tower is well. But every receipt waits for the tower, against the manual's promise, and for 2 s if that has gone silent. Two fault tests fail on that |
+| **Upload the claim in the same Step as the preimage, and wait for nothing** | Chosen |
+
+The first version of that made a silent tower hold up the end of a run for 3 s more, since the news of the payer's signature queued behind the claim. An upload whose claims are no longer needed now gives way after 3 s.
+
+**Test.** `TestTheClaimOfASmallPaymentLeavesWithItsPreimage`. It replaces the test that a prompt payer costs no claims.
+
+**Cost.** Each receipt of a guarded phone takes one more upload, and 8 signatures for each commitment.
+
+**What is left.** Up to 100,000 sat if the preimage gets through and the upload does not, as when that has to follow another by 100 ms, and any sum while the tower fails (`TestOpenBugAPhoneThatIsKilledAsItSettlesLosesASmallSum`).

@@ -21,8 +21,6 @@ import (
 const (
 	// towerLeisure is how long secrets wait that protect no gain of ours.
 	towerLeisure = time.Minute
-	// towerClaimsAfter is how long a payer has to sign for a settled payment, before its claims are worth signing.
-	towerClaimsAfter = 2 * time.Second
 	// towerPatience is how long an answer may take, before a run ends without it and the channel stops counting as guarded.
 	towerPatience = 3 * time.Second
 	// towerHeartbeat is how often an idle channel asks what the tower has seen.
@@ -58,8 +56,6 @@ type ward struct {
 	leftOut int
 	// dueAt is when the next Update should leave. sentAt and answeredAt are the last one's.
 	dueAt, sentAt, answeredAt time.Time
-	// claimsAt is from when Updates have the claims of the settled payments, or zero if there are none.
-	claimsAt time.Time
 	// fault is what was wrong with the last answer, or with the wait for one. retry is the present wait before a repeat.
 	fault channel.Gap
 	retry time.Duration
@@ -97,7 +93,7 @@ func (s *towerClient) note(e *entry) {
 	}
 	now := s.shared.Now
 	if e.ward == nil {
-		e.ward = &ward{entry: e, dueAt: now, seen: c.Mark(), claimsAt: now}
+		e.ward = &ward{entry: e, dueAt: now, seen: c.Mark()}
 		s.wards = append(s.wards, e.ward)
 	}
 	w, mark := e.ward, c.Mark()
@@ -109,24 +105,16 @@ func (s *towerClient) note(e *entry) {
 	default:
 		w.hasten(now.Add(towerLeisure))
 	}
-	switch {
-	case mark.Claims.Oldest == 0:
-		w.claimsAt = time.Time{}
-	case mark.OnChain, c.AwaitsClaims(), w.tried.Claims.Oldest != 0: // The tower drops a claim once its commitment is revoked, so the next one's must not wait.
-		w.claimsAt = now
-	case mark.Claims.Oldest != was.Claims.Oldest:
-		w.claimsAt = now.Add(towerClaimsAfter)
-	}
 	w.seen = mark
 }
 
-// nextAt is when the next Update leaves.
+// nextAt is when the next Update leaves. A claim leaves with its preimage, since the phone may be killed next.
 func (w *ward) nextAt() time.Time {
-	at := w.dueAt
-	if w.seen.Claims != w.tried.Claims {
-		at = group.Sooner(at, w.claimsAt)
+	soonest := w.sentAt.Add(tower.UpdateEvery)
+	if w.seen.Claims.Oldest != 0 && w.seen.Claims != w.tried.Claims {
+		return soonest
 	}
-	return group.Later(at, w.sentAt.Add(tower.UpdateEvery))
+	return group.Later(w.dueAt, soonest)
 }
 
 func (w *ward) hasten(to time.Time) { w.dueAt = group.Sooner(w.dueAt, to) }
@@ -152,6 +140,10 @@ func (s *towerClient) review() (due time.Time) {
 	})
 	now := s.shared.Now
 	for _, w := range s.wards {
+		if w.flying != nil && w.tried.Claims.Oldest != 0 && w.seen.Claims.Oldest == 0 && !w.sentAt.Add(towerPatience).After(now) {
+			w.noteSilence()
+			w.flying = nil // Its payer has signed since, and that news must not wait for it.
+		}
 		if at := w.nextAt(); w.flying == nil && (!at.After(now) || group.Outslept(at, now) || w.sentAt.After(now)) {
 			s.send(w)
 		}
@@ -160,12 +152,18 @@ func (s *towerClient) review() (due time.Time) {
 			due = group.Sooner(due, w.nextAt())
 		case late.After(now):
 			due = group.Sooner(due, late)
-		case w.fault == channel.Gap{}:
-			w.fault, w.troubleSince = channel.Gap{Reason: lacksState + "it has not answered"}, group.Sooner(w.troubleSince, w.sentAt)
+		default:
+			w.noteSilence()
 		}
 		due = group.Sooner(due, s.judge(w))
 	}
 	return due
+}
+
+func (w *ward) noteSilence() {
+	if w.fault == (channel.Gap{}) {
+		w.fault, w.troubleSince = channel.Gap{Reason: lacksState + "it has not answered"}, group.Sooner(w.troubleSince, w.sentAt)
+	}
 }
 
 // judge tells the channel its standing, and returns when that may next change.
@@ -195,9 +193,7 @@ func (s *towerClient) send(w *ward) {
 	c, now := channel.Warded{Channel: w.Channel}, s.shared.Now
 	u, says := c.TowerUpdate(), w.seen
 	u.Shortfall, w.leftOut = says.Shortfall, 0
-	if w.claimsAt.IsZero() || w.claimsAt.After(now) {
-		says.Claims = channel.ClaimsMark{}
-	} else {
+	if says.Claims.Oldest != 0 {
 		u.Claims, w.leftOut = c.TowerClaims(s.payout)
 	}
 	if !w.registered {
@@ -290,9 +286,6 @@ func (s *towerClient) duty() (open bool) {
 		case w.tried != w.seen, w.flying == nil && (w.retry == 0 || now.Sub(w.answeredAt).Abs() >= towerRetryAfter):
 			if overdue {
 				w.flying = nil
-			}
-			if !w.claimsAt.IsZero() {
-				w.claimsAt = now
 			}
 			w.hasten(now)
 			open = true

@@ -226,14 +226,6 @@ func TestAClaimsFeeRisesOnlyAsItsTimelocksPass(t *testing.T) {
 	require.Equal(t, stake/2, s.rescued())
 }
 
-func TestAPromptPayerOfUpTo100000SatCostsNoClaims(t *testing.T) {
-	s := plainScene(t)
-	s.payPhone(100_000)
-	for _, u := range s.tower.Updates {
-		require.Empty(t, u.Claims)
-	}
-}
-
 // The hub has the preimage, and waits for a spike in which the phone's prepaid claim could not be mined.
 func TestASponsorsCoinLetsAPhoneCloseInASpike(t *testing.T) {
 	s := plainScene(t)

@@ -80,10 +80,21 @@ func TestAPhoneThatIsKilledAsItSettlesLosesNoLargeSum(t *testing.T) {
 	}
 }
 
-func TestOpenBugAPhoneThatIsKilledAsItSettlesLosesASmallSum(t *testing.T) {
+func TestTheClaimOfASmallPaymentLeavesWithItsPreimage(t *testing.T) {
 	s := plainScene(t)
 	s.holdAll(100_000)[0].Settle()
 	s.Run()
+	require.Len(t, s.revealed(), 1)
+	require.Zero(t, s.stealable())
+}
+
+// The second claim has to follow the first upload.
+func TestOpenBugAPhoneThatIsKilledAsItSettlesLosesASmallSum(t *testing.T) {
+	s := plainScene(t)
+	for _, p := range s.holdAll(40_000, 50_000) {
+		p.Settle()
+		s.Run()
+	}
 	openbugs.Expect(t, "unlisted-11", s.stealable() == 0, "a tower claims every payment whose preimage the payer has")
 }
 
