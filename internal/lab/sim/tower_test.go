@@ -32,11 +32,13 @@ func TestATowerPunishesForPhonesThatAreOffForGood(t *testing.T) {
 	}
 }
 
+// towerRescues has what each theft counts for a victim that it does not rob.
+var towerRescues = []string{"payments claimed by the tower", "balances swept by the tower", "second stages swept by the tower", "payments claimed on a phone's own commitment"}
+
 func TestATowerDefeatsEachTheftInACalmWorld(t *testing.T) {
 	t.Parallel()
-	counts := []string{"payments claimed by the tower", "balances swept by the tower", "second stages swept by the tower", "payments claimed on a phone's own commitment"}
-	require.Len(t, counts, len(towerThefts))
-	for theft, name := range counts {
+	require.Len(t, towerRescues, len(towerThefts))
+	for theft, name := range towerRescues {
 		r := Run(1, Options{Corner: "towers", Without: Faults(), sabotage: func(w *world) { w.tower.theft = theft }})
 		require.NoError(t, r.Err, "theft %d", theft)
 		require.Positive(t, r.Counts[name], name)
@@ -46,7 +48,11 @@ func TestATowerDefeatsEachTheftInACalmWorld(t *testing.T) {
 func TestATowerThatDropsUpdatesIsCaughtInEachTheft(t *testing.T) {
 	t.Parallel()
 	for theft := range towerThefts {
-		r := Run(1, Options{Corner: "towers", Without: Faults(), sabotage: func(w *world) { w.tower.deaf, w.tower.theft = true, theft }})
+		var r Result
+		// A seed may leave no channel with room to rob. The first that has a victim must fail.
+		for seed := uint64(1); seed <= 8 && r.Err == nil && !slices.ContainsFunc(towerRescues, func(name string) bool { return r.Counts[name] > 0 }); seed++ {
+			r = Run(seed, Options{Corner: "towers", Without: Faults(), sabotage: func(w *world) { w.tower.deaf, w.tower.theft = true, theft }})
+		}
 		require.ErrorContains(t, r.Err, "called guarded", "theft %d", theft)
 	}
 }

@@ -138,7 +138,12 @@ func (w *world) timeOutSettledHTLCs(phones []*node) {
 	for _, m := range w.hub.machines {
 		m.takeBackup()
 	}
-	for _, p := range held {
+	// A tower that has the phone's claim leaves no second stage to punish, so it is down while half of them are settled.
+	for i, p := range slices.Backward(held) {
+		if i == (len(held)-1)/2 {
+			w.sleep(time.Second)
+			w.tower.downUntil = w.now + 3*time.Second
+		}
 		p.settle()
 	}
 	w.sleep(5 * time.Second)
