@@ -12,7 +12,7 @@ The lead was only to leave such a mark alone, which would still have let the cop
 
 **Tests.** `TestOnlyACopyIsRefusedWhileTheRemoteMarkAdvances` and `TestOneLateMarkIsNoSignOfARunningMachine`. It was also played once on the real programs, in a scene that rests on the real clock and so is not kept.
 
-**Cost.** A true restore starts 2 s later.
+**Cost.** A true restore or [a move](relic-1-a-copy-of-a-quiet-hub-starts.md) starts 2 s later.
 
 **What is left.** A copy has the bytes and the surroundings of a true restore if it has no vault, or its original is stopped or has served nobody since its start (`TestOpenBugARehearsalReplacesTheMarkOfAMachineThatIsStopped`). A cluster's empty disk is never refused, since it may replace a machine that hangs.
 Only the operator knows that such a start is a rehearsal. A flag that says so would be a new mode of the node, and would not help one who forgets it.

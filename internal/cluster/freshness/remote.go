@@ -41,7 +41,7 @@ func parseExported(data []byte) (r record, written time.Time, ok bool) {
 }
 
 // preferRemote puts the remote mark in the place of the local one, if it accuses the directory of more.
-// Only a mark that accuses is watched, so a vault that replays a directory's own marks cannot keep it from starting.
+// The mark is watched only with a sign of a copy, so a vault that replays a directory's own marks cannot stop its plain restart.
 func (m *Mark) preferRemote(cfg Config, h *history, here point) error {
 	if cfg.Remote == nil {
 		return nil
@@ -50,11 +50,13 @@ func (m *Mark) preferRemote(cfg Config, h *history, here point) error {
 	if !ok {
 		return nil
 	}
-	found := weigh(h, m.served, here, &remote, written, cfg.Alone)
-	if found > missing && !cfg.Unused && cfg.Remote.Advances != nil && cfg.Remote.Advances() { // A cluster's new disk may replace one that hangs.
+	found, local := weigh(h, m.served, here, &remote, written, cfg.Alone), weigh(h, m.served, here, &m.last, m.written, cfg.Alone)
+	// A quiet machine's log stands still, so its mark does not accuse a recent copy.
+	mayBeCopy := found > missing || local >= missing || cfg.KnownStale || h.Imprint != m.dir.Imprint()
+	if mayBeCopy && !cfg.Unused && cfg.Remote.Advances != nil && cfg.Remote.Advances() { // A cluster's new disk may replace one that hangs.
 		return ErrRunning
 	}
-	if found > max(weigh(h, m.served, here, &m.last, m.written, cfg.Alone), missing) {
+	if found > max(local, missing) {
 		cfg.Log.Warn("the freshness mark in the vault knows of a later run than this host's does")
 		m.last, m.written = remote, written
 	}

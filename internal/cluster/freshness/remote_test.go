@@ -103,6 +103,7 @@ func TestOnlyACopyIsRefusedWhileTheRemoteMarkAdvances(t *testing.T) {
 	}
 	require.Nil(t, tryAt(t, snapshot.data, "/data", snapshot.state, advancing))
 	require.Zero(t, snapshot.run(t), "the refusal has changed nothing")
+	require.Nil(t, tryAt(t, durable(h.data), "/data", vfs.NewCrashableMem(), advancing), "a copy on a new host that is as far as the mark")
 	found, _ := h.serve(t, advancing)
 	require.Zero(t, found, "a vault cannot stop a sound directory by replaying its marks")
 }
