@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"flag"
+	"net"
 	"net/http"
 	"net/http/httptest"
 	"os"
@@ -15,6 +16,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/jackc/pgx/v5"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
@@ -256,4 +258,22 @@ func BenchmarkWrites(b *testing.B) {
 			b.ReportMetric(took[len(took)*99/100].Seconds()*1000, "p99-ms")
 		})
 	}
+}
+
+func TestAFrontDoesNotListenWhileItWaitsForItsDatabase(t *testing.T) {
+	t.Parallel()
+	server := postgrestest.Start(t)
+	front, _ := twoFronts(t, server)
+	holder, err := pgx.Connect(t.Context(), postgrestest.URL(server))
+	require.NoError(t, err)
+	defer holder.Close(t.Context())
+	_, err = holder.Exec(t.Context(), "select pg_advisory_lock(hashtext('spliced vault'))")
+	require.NoError(t, err)
+	launch(t, front)
+	server.Until("select exists (select from pg_locks where locktype = 'advisory' and not granted)")
+	device := newDevice(t, front)
+	_, err = net.Dial("tcp", device.Address.Host)
+	require.Error(t, err)
+	require.NoError(t, holder.Close(t.Context()))
+	device.ask(t, &vault.Enrol{Token: front.Token})
 }

@@ -59,11 +59,24 @@ func (s *service) runCommand(serve func(context.Context, *running) error) *cobra
 		if r.listener, err = net.Listen("tcp", listen); err != nil {
 			return fmt.Errorf("--listen: %w", err)
 		}
-		defer r.listener.Close()
+		defer func() { r.listener.Close() }()
 		go r.events.Run(ctx)
 		return serve(ctx, r)
 	})
 	return c
+}
+
+// stopListening is for a start that is slow. A balancer takes an open port for a service that answers.
+func (r *running) stopListening() (listenAgain func() error) {
+	r.listener.Close()
+	return func() error {
+		listener, err := net.Listen("tcp", r.listener.Addr().String())
+		if err != nil {
+			return fmt.Errorf("--listen: %w", err)
+		}
+		r.listener = listener
+		return nil
+	}
 }
 
 // server returns one that has yet to Serve on the listener. It logs the address, so call it when the service is ready.

@@ -93,11 +93,15 @@ func (f *vaultFlags) serve(ctx context.Context, r *running) (err error) {
 	if err != nil {
 		return err
 	}
+	listenAgain := r.stopListening() // Opening PostgreSQL takes seconds beside other fronts.
 	opened, err := f.open(ctx, r.home, r.log, witnessed)
 	if err != nil {
 		return err
 	}
 	defer func() { err = errors.Join(err, opened.Close()) }()
+	if err := listenAgain(); err != nil {
+		return err
+	}
 	var others front.Others
 	var stop func()
 	switch s := opened.(type) {
