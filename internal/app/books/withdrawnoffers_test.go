@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"harborlane.example/spliced/internal/bolt/bolt12"
 	"harborlane.example/spliced/internal/contract/op"
 	"harborlane.example/spliced/internal/lab/openbugs"
 	"harborlane.example/spliced/internal/lab/rig"
@@ -51,6 +52,24 @@ func TestAWithdrawnOfferStaysSoAfterARestore(t *testing.T) {
 			})
 		}
 	}
+}
+
+func TestWithdrawalsPastTheHubsQuotaOutlastARestoreInTheSameBlock(t *testing.T) {
+	a := newArrival(t, waking, rig.Options{})
+	n := a.phone.Node
+	a.setPolicy(n, paysTheFee)
+	var last *bolt12.Offer
+	for range 200 {
+		var row *op.Offer
+		row, last = a.createOffer(n, op.CreateOffer{Key: a.Key()})
+		a.ask(n, &op.WithdrawOffer{ID: row.ID})
+	}
+	a.Advance(time.Second)
+	n.RestoreSeed(1)
+	a.phone.Wire.Reconnect()
+	a.Advance(time.Second)
+	a.setPolicy(n, paysTheFee)
+	require.Contains(t, a.answerOf(n, last, firstAmount, "").(*op.OfferAnswer).Refusal, "withdrawn")
 }
 
 func TestOpenBugAnOfferThatWasWithdrawnOfflineComesBack(t *testing.T) {

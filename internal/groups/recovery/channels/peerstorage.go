@@ -115,6 +115,9 @@ func (s *peerStorage) returnBlob(r *Peer) {
 		e.isBackedUp = false
 	}
 	if kept := s.keptBlob(r); kept != nil {
+		if r.deferredBlob != nil { // It is the newer.
+			kept.Blob = r.deferredBlob
+		}
 		r.Conn().Out = append(r.Conn().Out, &lnwire.PeerStorageRetrieval{Blob: kept.Blob})
 		if len(r.Channels()) == 0 {
 			s.Flush(r)
