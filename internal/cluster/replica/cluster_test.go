@@ -18,6 +18,7 @@ import (
 	"harborlane.example/spliced/internal/base/codec"
 	"harborlane.example/spliced/internal/cluster/replica"
 	"harborlane.example/spliced/internal/contract/group"
+	"harborlane.example/spliced/internal/lab/proc"
 )
 
 type (
@@ -177,8 +178,7 @@ func (c *cluster) tryStart(m int) error {
 	cfg := c.configs[m]
 	var err error
 	if len(c.hosts) > 1 {
-		cfg.Listener, err = net.Listen("tcp", "127.0.0.1:0")
-		require.NoError(c.t, err)
+		cfg.Listener = c.listen()
 		c.ports.Store(cfg.Machines[m], cfg.Listener.Addr().String())
 	}
 	if c.hosts[m], err = replica.Open(cfg); err != nil {
@@ -188,6 +188,16 @@ func (c *cluster) tryStart(m int) error {
 		c.hosts[m].Add(shard(g), startDictionary)
 	}
 	return nil
+}
+
+// listen reserves its port, since a machine that sets its directory aside closes the listener and opens it again.
+func (c *cluster) listen() net.Listener {
+	port, err := proc.ReservePort()
+	require.NoError(c.t, err)
+	c.t.Cleanup(func() { _ = port.Close() })
+	listener, err := net.Listen("tcp", port.Addr)
+	require.NoError(c.t, err)
+	return listener
 }
 
 func (c *cluster) stop(m int) {
