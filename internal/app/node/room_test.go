@@ -38,15 +38,26 @@ func twoChannels(feeLimit ln.Msat) *Node {
 }
 
 func TestAnInvoiceForTwoChannelsNamesThemOnlyIfItCanHaveNoStandingOrder(t *testing.T) {
-	for takesOrders, want := range map[bool][]ln.ShortID{true: {9}, false: {1, 2}} {
+	for _, c := range []struct {
+		amount      ln.Msat
+		takesOrders bool
+		want        []ln.ShortID
+	}{
+		{3000, true, []ln.ShortID{9}},
+		{3001, true, []ln.ShortID{9}},
+		{6000, true, []ln.ShortID{9}},
+		{6001, true, []ln.ShortID{9}},
+		{3001, false, []ln.ShortID{1, 2}},
+		{6000, false, []ln.ShortID{1, 2}},
+	} {
 		n := twoChannels(20)
 		n.host.(*groups).check = func(_ group.Index, request any) any {
-			if _, placing := request.(*op.PlaceStandingOrder); placing && !takesOrders {
+			if _, placing := request.(*op.PlaceStandingOrder); placing && !c.takesOrders {
 				return op.Errorf(op.Unsupported, "it sells nothing")
 			}
 			return nil
 		}
-		made, err := n.CreateInvoice(t.Context(), &NewInvoice{Amount: 6000})
+		made, err := n.CreateInvoice(t.Context(), &NewInvoice{Amount: c.amount})
 		require.NoError(t, err)
 		written, err := invoice.Decode(made.Text)
 		require.NoError(t, err)
@@ -54,8 +65,8 @@ func TestAnInvoiceForTwoChannelsNamesThemOnlyIfItCanHaveNoStandingOrder(t *testi
 		for _, hint := range written.Hints {
 			named = append(named, hint[0].Channel)
 		}
-		require.Equal(t, want, named)
-		require.Equal(t, takesOrders, made.Fallback)
+		require.Equal(t, c.want, named, c)
+		require.Equal(t, c.takesOrders, made.Fallback, c)
 	}
 }
 
