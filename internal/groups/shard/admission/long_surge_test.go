@@ -20,6 +20,8 @@ func TestALongSurgeKeepsAdmittedPaymentsFastAndIsSoonOver(t *testing.T) {
 		if peak >= 2 {
 			assert.Less(t, total(m.refused[65:100]), 35*modelCapacity/100, "5 s after the surge, new payments go through")
 		} else {
+			assert.Zero(t, total(m.refused[:40]), "a line holds its first 30 s")
+			assert.Less(t, total(m.refused[65:80]), 4*modelCapacity, "5 s after the surge, few are refused")
 			assert.Less(t, total(m.refused[80:100]), 20*modelCapacity/100, "new payments go through once the older ones have")
 		}
 		assert.Zero(t, total(m.asked[100:]), "nobody asks once the retries have ended")
