@@ -64,7 +64,7 @@ The other changed lines only follow new signatures, move a helper or add asserti
 
 ## A later reading, from ff0e17da on
 
-Another model that wrote none of the changes read the changed lines of the existing tests, the simulator and the scripts from ff0e17da to a15e8d9b, and `amendments/pledge-2.patch`. It ran only the tests of admission. Its own additions to those (01836bc3) have had no second reader.
+Another model that wrote none of the changes read the changed lines of the existing tests, the simulator and the scripts from ff0e17da to a15e8d9b, and `amendments/pledge-2.patch`. It ran only the tests of admission. Its own additions to those (01836bc3) were checked in the last reading, below.
 
 ### One promise is weaker
 
@@ -141,7 +141,7 @@ These came after a15e8d9b. They were read, and not run.
 | Test | Change | Is it as strict, and why |
 | --- | --- | --- |
 | `TestACommitmentIsTakenOnlyOnceTheCurveHasCheckedIt` | An early `Accept` must panic and keep its draft, where it had to answer "invalid". | Yes, by a reader who did not write it. That answer was the bug, and the test still requires that nothing is taken early. |
-| `TestABurstOutlastsSmallerBacklogsThatAreOld` | It looks a session up by its pointer. | It requires the same key. Only its author has read this one. |
+| `TestABurstOutlastsSmallerBacklogsThatAreOld` | It looks a session up by its pointer. | Yes. It requires the same key, and a later reader has confirmed that. |
 
 ## What 0.6.0 had loosened
 
@@ -168,3 +168,52 @@ The judge of `check` passed five forged records, and now rejects each. `TestSmal
 | A stream has no failures, holds or channels | Every status that an answer has shown, past the first, must be in an event |
 | A pending splice-out is spendable | What a live candidate or a queued request takes out is not |
 | The history of forwards is one gap | A gap excuses a forward only if two machines were out together |
+
+## A last reading, from eb38bdd9 on
+
+A third model that wrote none of the changes read every changed line of the tests, the simulator and `check` from eb38bdd9 to 6c63b0d4, and the new amendments. The lab's audit has not changed. It ran the tests that it changed, and repeated the new ones that use the real clock or several goroutines. It ran neither the simulator nor the amended scripts.
+
+Two earlier changes had had no second reader, and both are right. 3bc8c549 asks for the same key. 01836bc3 only adds assertions, on a seeded model, and its bound from the 35th second is 0.6.0's percentile and limit.
+
+### Tightened
+
+| Test | Change | Is it as strict, and why |
+| --- | --- | --- |
+| `TestAnInvoiceNamesTheChannelsThatHaveRoomForItTogether` | Its replacement had one amount of its four. | It is now. The old answers were the cause of scroll-1, and all four amounts are back with the new ones. |
+| `TestAWalletIsSentNoMoreOnionMessagesThanItWouldRead` | It went with its function, and the new tests bounded the rate only from above. | It is now. `TestOneCustomerCanUseTheWholeRateOfALink` has the exact count. A clock that is set back no longer matters, since the new limit reads the monotonic one. |
+| `amendments/recorder-closing-payer.patch` | It excused `rejected` for any closing channel, once the payer had asked to close one. | It is now. The old rule was wrong, since the manual gives that code. The refusal must name the very channel. That condition was tried only on a record built by hand. |
+
+### Still looser
+
+| Test | Change | Is it as strict, and why |
+| --- | --- | --- |
+| `TestALongSurgeKeepsAdmittedPaymentsFastAndIsSoonOver`, at 1.3 only | Payments may be refused, and new ones must go through 20 s after the surge, not 5 s. An attempt may take 6.5 s, not 9.5 s. | **No, and the old test was not wrong.** 0.6.0 allowed 175 refusals from 5 s after the surge, and there are now 1,740. That is the price of the shorter line, and of serving the backlog in order. Nobody is abandoned. The test now bounds that count at 2,000, and allows no refusal in the surge's first 30 s. |
+| `TestPaymentsWaitInLineInOrderAndNobodyIsRefused` | Its payments wait about 3 s, not 9 s. | Its assertions are the same, for a line that is shorter on purpose. |
+| The simulator's `checkEarlyClaims` | After a reorg it allows 24 more blocks. | The old check was wrong, since the manual gives a peer that time. The new one allows the most that it can be, and does not end it after 60 s as the node does. Without a reorg it is the same. |
+| `TestOpenBugALostChannelUpdateIsReplaced`, and its plain sibling | A minute passes before the restore. | The expected failure still shows the bug. The plain test does not cover a restore within the second of the lost update. |
+| `TestOpenBugARowThatCannotBeDecodedStopsItsGroup` | `TestOnlyTheCallThatMeetsAFaultIsRefused` replaced it. | The old rig had no quarantine, so no fix could pass it. The new test asserts more, but of a toy App and not of a shard. |
+
+### Rightly changed
+
+| Test | Change | Is it as strict, and why |
+| --- | --- | --- |
+| `TestALockNeedsBothEnds`, `TestAHeldPaymentDelaysOnlyWhatNeedsItsMoney` | A refusal is `busy`, not `insufficient_funds`. | Yes. The money may yet come, so a final answer was wrong. The second still requires the final one in three cases. |
+| `TestASettlementIsBumpedTowardItsDeadline` | Its blocks are full. | Yes. The rates are the same, and empty blocks have their own test. |
+| `TestAWithdrawalLeavesASpliceOutThatIsNotLocked` | `all` is refused, so it withdraws an amount. | Yes. It adds two refusals, and the coin must still be left. |
+| `TestBalanceKeepsPendingApart` | The closing total has its fraction. | Yes. The totals are still compared whole. |
+| `TestThePenaltyOnADelayedRefundIsNeverGivenUp` | The output must be unspent, where the channel had to be unclosed. | Yes. Staying unclosed was trefund-1, and the penalty is still required. |
+| `TestAHubAndItsPhonePayToABlindedPath`, from the hub | It has a second path. | Yes. The old scene needed the dear fallback of tapes-5, and has its own test with the new outcome. |
+| `TestANodeShortOfSpaceFinishesItsPaymentsAndBeginsNone` | The invoice is made before the disk fills. | Yes. Making one then was wrench-2. |
+| The expected failures of provider-1, provider-2, limits-2, marrow-5, seed-hub-1, tlast-2, unlisted-24 and unlisted-36 | They became plain tests. | Yes. Each requires what it expected, and each rest has a new expected failure. tlast-2's start is now tested on a cluster, and unlisted-24's splice on the real 0.5.0. |
+| The expected failures of stale-3 and dates-1 from the seed | Their wallet is in an app. | Yes. The same scenes on a server are plain tests. |
+| freshness's `tryAt` | It takes one more error as a refusal. | Yes. Only the new tests can cause that error. |
+| The simulator's `end.close` and `publishOldCommitments` | The first repeats a close that is `unavailable`, and the second makes a payment first. | Yes. No rule changed, and a theft now always has something to publish. |
+| `amendments/street-1.patch` | The script waits until the hub has an announcement. | Yes. That is set-up, and the verdict is the same. |
+| The simulator's `checkFee`, the ledger of the replicas' core, and the rules of `check` | See the section above. | They are stricter. |
+
+### New tests that could fail only now and then
+
+One could. `TestAMachineWhoseMarksAreDamagedCopiesAllIfTheOthersCanGiveIt` has a machine close its port and listen on it again, and another process could have taken it meanwhile. The replicas' tests now reserve their ports. That failure was found by reading, and never seen.
+
+An honest run should break none of the new rules of `check`, with two exceptions that `TestSmallRun` is unlikely to meet. An admin token that passes its rate is told `busy` even for the repeat of a success, but that takes 10,000 calls a second. And a hub that repeats a call by itself after a failover could show `failed` to a reader in between, which would be a true breach.
+One real run on a crowded host held every promise, and had 178 failed payments and 59 locked splices for the forgeries to use. The two forgeries that pick one call were rejected at each of 150 calls.
