@@ -43,8 +43,8 @@ Three details came out of that argument, and each has a test that fails without 
 
 ## Who defers
 
-Only an empty replica, and a newcomer only if the machine that it replaces is gone. A move between running machines gains nothing by an early vote, and would lose a copy. A replica that is merely behind would have to give up its
-own history, so it still copies everything. That is the slow case that remains (backfill-1): a machine that was away for more than 16 MiB of a group's log votes there only after a full copy, unless the operator empties it.
+An empty replica, and a newcomer only if the machine that it replaces is gone. A move between running machines gains nothing by an early vote, and would lose a copy. A replica that is merely behind would have to give up its
+own history, so at first it copied everything. It [now defers too](bugs/backfill-1-no-vote-until-a-full-copy.md), if all the others are complete.
 
 A replica that lacks history is treated as a damaged one already was: it votes, hands over any lead that it wins, and is not copied. Its leader lists it as behind. So the balancer, the repair of other replicas, the erasing of a replica that
 has moved and `cluster status --wait` all wait for it, as they did for a copy. It does not punish from its own disk either. It could take a cheat's balance, but would miss HTLCs, and compete with a complete machine's penalty.

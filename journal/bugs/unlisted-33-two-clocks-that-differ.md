@@ -13,7 +13,7 @@ Even a working form would leave clocks that differ by less. Consensus lets a blo
 
 The server can only confirm. To let it vote against a clock would have a server on the faulty host outvote the sound machine. For the same reason a server at the machine's own address does not count, and a clock that others have outvoted gains nothing from one.
 
-**Tests.** `TestAWitnessBreaksTheTieOfTwoClocks`, `TestAWitnessDoesNotConfirmAClockThatIsOutvoted` and `TestOnlyAServerOnAnotherHostTellsTheDate`. On the real programs two machines of three were started, one an hour slow, with the server at another address. The slow one was outvoted, where both had refused invoices before.
+**Tests.** `TestAWitnessBreaksTheTieOfTwoClocks`, `TestAWitnessDoesNotConfirmAClockThatIsOutvoted` and `TestOnlyAServerOnAnotherHostTellsTheDate`. On the real programs two machines of three were started, one an hour slow, with the server at another address. The slow one was outvoted, and once the groups had been overridden both made invoices with the right date. Before, both refused.
 
 **Cost.** A shared server that has a faulty machine's clock under another address, as in a container, makes that clock win. The hub used to refuse invoices then.
 

@@ -7,7 +7,7 @@ import (
 	"harborlane.example/spliced/internal/cluster/replica/core/terms"
 )
 
-// An empty replica leaves the penalty history out of its copy, so that the time until it votes does not grow with that. It then
+// An empty or outdated replica leaves the penalty history out of its copy, so that the time until it votes does not grow with that. It then
 // backfills the history from the other members, a piece at a time. Until it has all of it, it is unsound, as a damaged replica is, and
 // its leader lists it as behind. So nobody discards or erases another copy. See journal/backfilling-history.md.
 //
@@ -48,11 +48,20 @@ type backfill struct {
 
 func (r *replica) lacksHistory() bool { return r.raft != nil && r.data.Gap() != nil }
 
-// mayDeferHistory reports whether the group gains by this replica's early vote, and loses no copy of the history. A newcomer's
-// vote ends that of the replica which it replaces.
+// mayDeferHistory reports whether the group gains by this replica's early vote, and loses no copy of the history that it needs. A
+// newcomer's vote ends that of the replica which it replaces. One that is behind gives up its own outdated copy, so all the
+// others must be complete. It does not do so twice running, or it might never finish a backfill.
 func (s *raftGroup) mayDeferHistory() bool {
 	m := &s.membership
-	return s.empty() && (m.Votes(s.core.Self) || m.Out != Nobody && s.core.reach[m.Out] == Gone)
+	if s.empty() {
+		return m.Votes(s.core.Self) || m.Out != Nobody && s.core.reach[m.Out] == Gone
+	}
+	return !s.unsound() && !m.Moving() && s.othersAreFullCopies()
+}
+
+// othersAreFullCopies goes by the leader's last word.
+func (s *raftGroup) othersAreFullCopies() bool {
+	return s.leader != Nobody && s.news.Term == s.leaderTerm && !slices.ContainsFunc(s.news.Behind, func(machine int) bool { return machine != s.core.Self })
 }
 
 // isFullCopy reports whether a member is in step with this leader, and has the penalty history.

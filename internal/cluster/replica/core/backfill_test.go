@@ -102,6 +102,56 @@ func TestAnEmptyReplicaVotesBeforeItHasTheHistory(t *testing.T) {
 	w.put(2)
 }
 
+// awayForLong keeps a machine down while the group writes more than its log keeps, and waits for its copy.
+func (m *machine) awayForLong() {
+	m.crash()
+	m.churn()
+	m.awaitCopy()
+}
+
+// awaitCopy starts a machine that is behind the log.
+func (m *machine) awaitCopy() {
+	copies, withholds := m.seen["copied a group's state"], m.intercept
+	m.narrowLinks(5e5, 5e5, 5e5) // A copy that ends before the leader's next notice defers nothing.
+	carry := m.intercept
+	m.intercept = func(from, to int, packet []byte) bool { return withholds(from, to, packet) || carry(from, to, packet) }
+	defer func() { m.intercept = withholds }()
+	m.start()
+	require.True(m.t, m.run(time.Minute, func() bool { return m.seen["copied a group's state"] > copies }))
+}
+
+func TestAReplicaThatWasAwayVotesBeforeItHasTheHistory(t *testing.T) {
+	w := withHistory(t, 1)
+	w.withholdHistory()
+	w.machines[2].awayForLong()
+	w.machines[2].awaitEarlyVote()
+	w.machines[0].crash()
+	w.put(2)
+
+	w.intercept = nil
+	w.requireSameRows()
+}
+
+func TestAReplicaThatWasAwayKeepsItsHistoryUnlessAllOthersHaveIt(t *testing.T) {
+	w := withHistory(t, 1)
+	w.withholdHistory()
+	w.machines[1].restartEmpty()
+	w.machines[1].awaitEarlyVote()
+	w.machines[2].awayForLong()
+	require.False(t, w.machines[2].status().LacksHistory)
+}
+
+func TestAReplicaThatFallsBehindDuringABackfillCopiesAllAtOnce(t *testing.T) {
+	w := withHistory(t, 1)
+	m := w.machines[2]
+	w.withholdHistory()
+	m.awayForLong()
+	m.awaitEarlyVote()
+	w.run(5*time.Second, nil) // The source keeps its log until the replica is in step.
+	m.awayForLong()
+	w.requireSameRows()
+}
+
 // The ledger would fail if it were started on the incomplete rows.
 func TestAReplicaThatLacksHistoryPassesOnALeadThatItWins(t *testing.T) {
 	w := withHistory(t, 1)
@@ -219,7 +269,13 @@ func TestADamagedReplicaIsKeptWhileAnotherLacksHistory(t *testing.T) {
 }
 
 // Some pieces are lost, so that faults strike while a backfill is under way.
-func TestNoHistoryIsLost(t *testing.T) {
+func TestNoHistoryIsLost(t *testing.T) { loseNoHistory(t, (*machine).restartEmpty) }
+
+func TestNoHistoryIsLostWithAReplicaThatWasAway(t *testing.T) {
+	loseNoHistory(t, (*machine).awayForLong)
+}
+
+func loseNoHistory(t *testing.T, needCopy func(*machine)) {
 	sweep(t, func(t *testing.T, seed uint64) *world {
 		w := withHistory(t, seed)
 		calm := w.now.Add(30 * time.Second)
@@ -227,7 +283,7 @@ func TestNoHistoryIsLost(t *testing.T) {
 			return core.IsHistoryPiece(packet) && w.now.Before(calm) && w.rand.IntN(4) == 0
 		}
 		m := w.anyMachine()
-		m.restartEmpty()
+		needCopy(m)
 		(&storm{world: w, badDisk: m, epochs: []uint32{0}}).rage()
 		w.requireSameRows()
 		require.Positive(t, w.seen["copied a group's state"])

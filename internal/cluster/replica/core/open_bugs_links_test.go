@@ -33,3 +33,17 @@ func TestOpenBugAFollowerBehindAFullLinkCopiesItsGroupOverIt(t *testing.T) {
 	copies := w.seen["copied a group's state"] - before
 	openbugs.Expect(t, "surge-2", copies == 0, "a group slows down to what its links carry", copies)
 }
+
+func TestOpenBugAReplicaThatWasAwayFetchesTheHistoryThatItHad(t *testing.T) {
+	w := withHistory(t, 1)
+	w.intercept = func(int, int, []byte) bool { return false }
+	m := w.machines[2]
+	m.crash()
+	for range 8 { // more than the log keeps, and far less than the history
+		require.True(t, w.run(5*time.Second, w.call(w.machines[0], w.groups[0], &write{historyBytes / 140})))
+	}
+	m.awaitCopy()
+	w.requireSameRows()
+	fetched := m.life.core.Meter.BackfilledBytes.Load()
+	openbugs.Expect(t, "backfill-1", fetched < historyBytes/4, "a replica fetches only the history that was written while it was away", fetched)
+}

@@ -106,11 +106,12 @@ func (s *raftGroup) onBehind(from int, b *behind) error {
 }
 
 func (s *raftGroup) copyFrom(machine int, to goal) {
+	defers := !s.empty() && s.mayDeferHistory() // while it still knows the leader
 	s.leave()
 	last, applied := s.log.last(), s.log.at(s.applied)
 	c := s.interrupted
 	if c == nil || c.from != machine || c.fetch.Last != last || c.fetch.Applied != applied {
-		c = &copying{from: machine, fetch: fetch{Nonce: s.core.rand.Uint64(), Last: last, Applied: applied, Brief: !s.trusted, DefersHistory: s.mayDeferHistory()}}
+		c = &copying{from: machine, fetch: fetch{Nonce: s.core.rand.Uint64(), Last: last, Applied: applied, Brief: !s.trusted, DefersHistory: defers || s.mayDeferHistory()}}
 	}
 	s.copying, s.interrupted, c.goal, c.idle = c, nil, to, 0
 	if c.fetch.Brief {
@@ -169,8 +170,10 @@ func (s *raftGroup) tickCopy() {
 	c := s.copying
 	c.idle++
 	switch {
-	case !c.fetch.DefersHistory && s.mayDeferHistory(): // The replica that this one replaces has been lost meanwhile.
+	case !c.fetch.DefersHistory && s.empty() && s.mayDeferHistory(): // The replica that this one replaces has been lost meanwhile.
 		s.abandonCopy()
+	case !c.fetch.DefersHistory && c.state != nil && !c.complete && s.mayDeferHistory(): // The leader has said that the others are complete.
+		s.copyFrom(c.from, c.goal)
 	case c.storing > 0:
 		if c.idle%refetchTicks == 0 {
 			s.tell(c.from, fetchPacket, &fetch{Nonce: c.fetch.Nonce, Piece: c.fetch.Piece, Hold: true})
