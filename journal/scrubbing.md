@@ -26,7 +26,7 @@ All the groups that share some damage go together or not at all. At first each w
 
 **A wrong guess.** The first test of the store failed with `EOF`, which looked like a kind of damage that pebble does not label. The test had truncated the file in order to rewrite it, under a background reader.
 
-**Not built.** Scrubbing of the log, which is short-lived, and of pebble's manifest. A node of one machine has nothing to repair from, so it [only reports damage](bugs/roll-20-nothing-scrubs-a-lone-node.md).
+**Not built.** Scrubbing of the log, which is short-lived. A node of one machine has nothing to repair from, so it [only reports damage](bugs/roll-20-nothing-scrubs-a-lone-node.md).
 
 ## Comparing replicas
 

@@ -47,7 +47,7 @@ func (h *Host) scrub() {
 			err = h.scrubTable(scrubber)
 			restsUntil = time.Now().Add(h.cfg.ScrubRest)
 		case time.Now().After(restsUntil):
-			err = cmp.Or(h.scrubSmallFiles(), scrubber.BeginPass())
+			err = cmp.Or(h.scrubSmallFiles(), h.scrubManifest(scrubber), scrubber.BeginPass())
 			restsUntil = time.Now().Add(h.cfg.ScrubRest)
 		default:
 			h.rest(lookEvery)
@@ -69,6 +69,19 @@ func (h *Host) scrubTable(scrubber *store.Scrubber) error {
 		h.cfg.Log.Error("a table is damaged, and this node stops when it has to read that part; close its channels while it still runs", "file", path)
 	case !known:
 		h.cfg.Log.Error("a table is damaged", "file", path)
+	}
+	return err
+}
+
+func (h *Host) scrubManifest(scrubber *store.Scrubber) error {
+	path, err := scrubber.CheckManifest()
+	if path != "" {
+		remedy := "close this node's channels while it still runs"
+		if h.cfg.clustered() {
+			remedy = h.remedy()
+		}
+		h.meter.DamageFound.Add(1)
+		h.cfg.Log.Error("the store's list of tables is damaged, so the next start may be refused; "+remedy, "file", path)
 	}
 	return err
 }

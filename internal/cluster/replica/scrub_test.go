@@ -274,3 +274,24 @@ func TestAMachineWhoseMarksAreDamagedCopiesAllIfTheOthersCanGiveIt(t *testing.T)
 	c.rotFooters(0)
 	require.ErrorContains(t, c.tryStart(0), "empty this one's data directory", "a second time")
 }
+
+func TestADamagedManifestIsReportedBeforeTheNextStart(t *testing.T) {
+	c := newCluster(t, 1, 1, func(cfg *replica.Config) { cfg.ScrubRest = 10 * time.Millisecond })
+	c.fill(0, 0, rottenKeys)
+	require.NoError(t, c.hosts[0].Checkpoint())
+	rotManifests(t, c.configs[0].Dir)
+	eventually(t, "the scrubber finds the damage", c.damageFound)
+	c.check(0, rottenKeys)
+}
+
+func rotManifests(t *testing.T, dir string) {
+	manifests, err := filepath.Glob(filepath.Join(dir, "state", "MANIFEST-*"))
+	require.NoError(t, err)
+	for _, path := range manifests {
+		f, err := os.OpenFile(path, os.O_WRONLY, 0)
+		require.NoError(t, err)
+		_, err = f.WriteAt([]byte("rot"), 12)
+		require.NoError(t, err)
+		require.NoError(t, f.Close())
+	}
+}

@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
@@ -274,5 +275,29 @@ func TestDamageInLevelZeroStallsNoWriteHoweverLongItsRepairWaits(t *testing.T) {
 	require.NoError(t, r.db.Sync())
 	for id := range r.groups {
 		require.True(t, r.whole(id))
+	}
+}
+
+func TestAManifestThatIsBeingAppendedToIsNotDamaged(t *testing.T) {
+	r := &rotting{T: t, dir: t.TempDir()}
+	r.open()
+	defer r.db.Close()
+	r.fill(0)
+	require.NoError(t, r.db.Sync())
+	described, err := pebble.Peek(r.dir, vfs.Default)
+	require.NoError(t, err)
+	path := described.ManifestFilename
+	whole, err := os.ReadFile(path)
+	require.NoError(t, err)
+
+	s := store.Scrubber{DB: r.db}
+	for i, check := range []struct {
+		missing int
+		damaged string
+	}{{0, ""}, {0, ""}, {1, ""}, {0, ""}, {1, ""}, {1, path}, {1, ""}} {
+		require.NoError(t, os.WriteFile(path, whole[:len(whole)-check.missing], 0o600))
+		damaged, err := s.CheckManifest()
+		require.NoError(t, err)
+		require.Equal(t, check.damaged, damaged, "check %d", i)
 	}
 }

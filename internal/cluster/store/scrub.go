@@ -20,6 +20,8 @@ type Scrubber struct {
 	Pace func(bytes int)
 	// left has the paths that this pass has yet to check.
 	left []string
+	// flaw is what CheckManifest last found, and reported what it last returned.
+	flaw, reported flaw
 }
 
 // Urgent reports whether a read has met damage that Next has yet to locate.
