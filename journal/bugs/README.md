@@ -5,21 +5,17 @@ One file for each bug: who found it, how it showed, its cause, the fix and its t
 
 ## The bugs of 0.6.0
 
-| Rank | Fixed | Narrowed, and still open | Not reached |
-| --- | --- | --- | --- |
-| 1, with a script | All 46 | roll-1, oath-1 and grit-2 have a rest in what 0.6.0 left behind | |
-| 1, from earlier releases | roll-3 to roll-7, roll-9, roll-11, queue-1 | stale-3, draper-6, known-4, the claims of a shard with no leader, rollback-1, unlisted-11, logs-1, open-restore, reserve-2, joiner-2, dates-1, seeds-138280356, batch-1, joiner-3 | |
-| 2 to 4 | arrival-2, arrival-3, arrival-4, arrival-5, arrival-7, arrival-8, arrival-9, ballot-2, ballot-3, ballot-4, ballot-5, ballot-6, bolts-2, bolts-3, bolts-6, bolts-7, bolts-12, bolts-13, bolts-16, brink-2, brink-4, brink-5, brink-6, brink-7, grit-8, grit-9, grit-10, hops-5, latch-1, latch-2, latch-3, latch-4, latch-6, latch-7, latch-8, latch-9, oath-8, oath-10, pledge-1, pledge-2, pledge-3, pledge-4, pledge-5, report-7, roll-12, roll-15, sealed-3, sealed-4, sealed-5, sealed-8, sealed-9, sealed-12, sealed-13, seam-3, seam-5, seam-6, seam-7, seam-8, sentry-5, sentry-6, sentry-10, sentry-11, street-3, upkeep-2, upkeep-6, upkeep-7, upkeep-8, upkeep-9 | brink-1, brink-3, pledge-6, roll-8, roll-16, trefund-1 | All others |
+Each ranked bug of 0.6.0 is fixed unless [the known issues](../../docs/known-issues.md) name it. All 46 of rank 1 that had a script are fixed, though roll-1, oath-1 and grit-2 have a rest in what 0.6.0 left behind.
+A bug's own file says whether it was narrowed, given up after an attempt, or not reached.
 
-Of those fixed, arrival-2, arrival-3, arrival-4, arrival-7, arrival-8, report-7 and sentry-10 each leave a smaller case, which [the known issues](../../docs/known-issues.md) state.
-
-The models that tested 0.6.0 again named their finds marrow, tapes and warder. Those that tested the fixes named theirs assay, sounder, plumb and reel. This table has the finds that are open or were fixed last. Each other one's file gives its state.
+The models that tested 0.6.0 again named their finds marrow, tapes and warder. Those that tested the fixes named theirs assay, sounder, plumb, reel, prism, quarry, relic, scroll, wrench, reader, sieve and coda. Some earlier bugs are also named reader and sieve.
+This table has the last of those finds. [Their leads](leads-0.7.md) have a file of their own.
 
 | State | Bugs |
 | --- | --- |
-| Fixed | flakes-24, hops-8, limits-1, marrow-4, plumb-5, reel-1, reel-3, warder-3, warder-4, and wire-1 for peers of 0.7.0 |
-| Narrowed, and still open | marrow-5, plumb-3, sounder-4 |
-| Open | limits-2, tapes-1 to tapes-5 |
+| Fixed | prism-1 to prism-4, prism-6, quarry-1 to quarry-4, relic-2 to relic-5, scroll-1 to scroll-7, seeds-27011307, wrench-1, wrench-2 |
+| Fixed, but for a small rest | prism-5, relic-1 |
+| Open | reader-1, seeds-27012016, wrench-3, wrench-4 |
 
 ## The bugs of 0.4.0
 
@@ -81,6 +77,7 @@ Some earlier bugs have some of those names too. Those that are open are in [the 
 | [arrival-3](arrival-3-a-purchase-behind-another-brings-no-room.md) | a purchase behind another brought no room |
 | [arrival-4](arrival-4-a-payment-just-after-the-start-fails-for-good.md) | a payment just after `Start` failed for good |
 | [arrival-5](arrival-5-everything-just-after-the-start-is-a-tenth.md) | just after `Start`, everything was a tenth of the balance |
+| [arrival-6](arrival-6-a-new-users-splice-out-waits-without-a-word.md) | a new user's splice-out waited without a word, and nothing woke the phone |
 | [arrival-7](arrival-7-a-close-leaves-arriving-money-in-new-channels.md) | a close to an address left arriving money in new channels |
 | [arrival-8](arrival-8-a-history-from-the-seed-counts-money-twice.md) | a history from the seed counted money twice |
 | [arrival-9](arrival-9-an-upgraded-history-counts-a-repayment-twice.md) | an upgraded wallet's history counted a repayment twice |
@@ -92,6 +89,7 @@ Some earlier bugs have some of those names too. Those that are open are in [the 
 | [auction-1](auction-1-one-server-is-off.md) | with one server off, a light phone bid under the market |
 | [auction-3, auction-4, auction-5, auction-6 and auction-7](auction-3-five-that-stay-open.md) | five that stay open |
 | [auction-7 and gleaner-3](auction-7-a-move-counts-the-reserve-twice.md) | the reserve counted the same money once for each shard |
+| [backfill-1](backfill-1-no-vote-until-a-full-copy.md) | a machine that was away had no vote until it had copied all the history |
 | [backups-1, replicas-1, replicas-4](backups-1-a-start-on-empty-mounts.md) | a directory that served nobody made the real one stale |
 | [backups-10, suspects-10, suspects-20, stale-4, shards-4, fringe-1](backups-10-one-stale-disk-in-a-move.md) | the restart rule guessed wrong about mixed disks |
 | [backups-2, backups-3, backups-8](backups-2-receipts-were-dropped-at-two-limits.md) | a restored hub dropped the preimage that it needed |
@@ -114,10 +112,15 @@ Some earlier bugs have some of those names too. Those that are open are in [the 
 | [birth-1](birth-1-a-new-hub-says-it-has-lost-settlements.md) | a new hub said that it had lost settlements |
 | [bolts-1](bolts-1-a-restored-payer-pays-an-offer-twice.md) | a restored payer paid an offer twice |
 | [bolts-10](bolts-10-a-web-request-every-four-seconds-keeps-a-phone-awake.md) | a web request every four seconds keeps a phone awake |
+| [bolts-11](bolts-11-a-path-that-names-a-node-is-held-to-one-channels-fee.md) | a path that named a node was held to the wrong channel's fee |
 | [bolts-12](bolts-12-an-offer-cannot-use-two-channels.md) | an offer or an address could not use two channels |
 | [bolts-13](bolts-13-an-offer-under-the-policys-minimum-is-never-paid.md) | an offer under the policy's minimum was never paid |
+| [bolts-14](bolts-14-a-batch-of-offers-fails-for-its-own-questions.md) | a batch of offers failed for its own questions |
+| [bolts-15](bolts-15-an-address-server-keeps-its-old-certificate.md) | `lnurl-server` keeps its old certificate |
 | [bolts-16](bolts-16-an-unknown-success-action-is-paid-for.md) | an unknown success action was paid for and dropped |
+| [bolts-17](bolts-17-a-withdraw-link-is-fetched-twice.md) | a withdraw link is fetched twice |
 | [bolts-18](bolts-18-an-addresss-invoice-is-cancelled-after-a-minute.md) | an address's invoice is cancelled after a minute |
+| [bolts-19](bolts-19-an-expired-offer-spoils-a-uri.md) | an expired offer spoiled a URI |
 | [bolts-2](bolts-2-a-wallet-buys-room-that-it-has.md) | a wallet bought room that it had |
 | [bolts-3](bolts-3-a-probe-funds-a-channel.md) | a probe still makes the hub fund a channel |
 | [bolts-4](bolts-4-a-stranger-learns-whose-offer-it-is.md) | a stranger learns whose offer it is |
@@ -354,8 +357,12 @@ Some earlier bugs have some of those names too. Those that are open are in [the 
 | [history-1](history-1-a-peer-that-will-not-splice.md) | a peer that will not splice grows its penalty history without limit |
 | [hooper-1](hooper-1-the-planner-was-too-eager.md) | the planner took coins, capped bids and held claims back too readily |
 | [hops-1](hops-1-a-stale-block-kills-a-live-settlement.md) | a stale block makes a hub disown a live settlement |
+| [hops-2](hops-2-a-pause-strands-a-payment-in-parts.md) | a pause stranded a payment in parts |
+| [hops-3](hops-3-a-hubs-own-payment-waits-twice.md) | a hub's own payment to a sleeping phone waited twice |
+| [hops-4](hops-4-a-hubs-unsigned-payment-does-not-wait.md) | a hub's own payment that was unsigned when the link dropped did not wait |
 | [hops-5](hops-5-a-finished-payment-stays-in-flight.md) | a payment that had succeeded was shown as in flight |
 | [hops-6](hops-6-one-peer-fills-every-other-members-candidates.md) | one peer fills every other member's candidates |
+| [hops-7](hops-7-a-failover-refuses-an-unsigned-forward.md) | a failover refused an unsigned forward at once |
 | [hops-8](hops-8-a-stale-block-makes-the-wallet-give-up.md) | a stale block makes the wallet give up a live transaction |
 | [hunches-3](hunches-3-a-restored-light-phone-repeats-addresses.md) | a restored light phone repeated addresses |
 | [report-5, provider-7](ignored-arguments.md) | calls ignored an argument, or blamed the wrong one |
@@ -427,6 +434,7 @@ Some earlier bugs have some of those names too. Those that are open are in [the 
 | [lead](lead-btcd-catching-up.md) | a btcd that is catching up passes for current |
 | [lead](lead-many-expiries-take-a-coin-each.md) | many timeouts of one close wait for a coin each |
 | [lead](lead-one-broadcast-holds-the-rest.md) | one broadcast that fails at the HTTP level holds all later ones |
+| [Leads before 0.7.0](leads-0.7.md) | what was seen once, or only read |
 | [leads-1](leads-1-abandoned-lists.md) | the invoice token stops the hub with lists that it abandons |
 | [leads-10](leads-10-secret-in-the-chain-url.md) | a secret in the chain URL is shown to lesser tokens |
 | [leads-11](leads-11-three-wrong-balances.md) | three wrong balances, of a long-waiting close, a splice on a closing channel, and a disk from before a splice |
@@ -452,6 +460,8 @@ Some earlier bugs have some of those names too. Those that are open are in [the 
 | [light-3](light-3-a-large-history-is-never-read.md) | a light restore never ends if the wallet's transactions pass 64 MB |
 | [limits-1](limits-1-a-low-disk-elsewhere-holds-up-a-repair.md) | a low or slow disk elsewhere held up a repair for good |
 | [limits-2](limits-2-a-disk-is-lost-during-a-repair.md) | a disk that is lost during a repair stops a group of three |
+| [limits-3](limits-3-a-new-limit-admits-nobody.md) | a limit that has just been set admits nobody for up to 20 s |
+| [limits-4](limits-4-the-line-is-too-long-and-leaks.md) | the admission line breaks a promise, and can be skipped |
 | [links-2](links-2-a-blind-start-hangs-payments.md) | a phone that starts without its chain server goes online and drops the hub's signature |
 | [links-3](links-3-first-payment-priced-out.md) | in a spike an invoice that buys a channel gets none, and is busy at every try |
 | [links-4](links-4-a-mined-splice-never-locks.md) | a splice that is mined and never locked raises no alarm |
@@ -497,6 +507,7 @@ Some earlier bugs have some of those names too. Those that are open are in [the 
 | [miller-9](miller-9-a-payment-costs-a-place-in-a-bump.md) | a payment in flight throws an honest member out of a bump |
 | [million-1](million-1-phones-fail-to-connect.md) | phones fail to connect after a machine is killed |
 | [million-2](million-2-bumps-ratchet-over-the-market.md) | a settlement's bumps ratchet over the market |
+| [million-3](million-3-a-full-machine-does-not-know-it.md) | a full machine does not know it, and its peers fill the other doors |
 | [money-1](money-1-stranger-freezes-a-balance.md) | a stranger freezes a customer's balance with payments that fail |
 | [money-2](money-2-abort-ends-a-bond.md) | a replacement that is aborted and made again has no bond |
 | [money-3](money-3-a-payer-bloats-its-commitment-after-the-forward.md) | a payer bloats its commitment after the forward, and takes the payment back |
@@ -598,6 +609,12 @@ Some earlier bugs have some of those names too. Those that are open are in [the 
 | [power-4](power-4-parents-not-flushed.md) | `init` does not flush the parents that it makes |
 | [power-5](power-5-zeros-pass-for-a-frame.md) | zeros pass for a frame at one offset, and a torn write is refused as corruption |
 | [power-6](power-6-first-start-of-an-old-directory.md) | an interrupted first start of a directory of c30e0fd is refused for good |
+| [prism-1](prism-1-a-cancelled-invoice-of-an-address-is-paid.md) | a cancelled invoice of an address was paid all the same |
+| [prism-2](prism-2-an-offer-with-a-long-description-serves-few-payers.md) | an offer with a long description served two payers in ten seconds |
+| [prism-3](prism-3-an-invoice-no-longer-names-the-second-hub.md) | a wallet's invoices no longer named its second hub |
+| [prism-4](prism-4-a-second-hubs-trampoline-meets-the-same-path.md) | a phone with two hubs waited twice for an offer's payee, and paid the trampoline's price |
+| [prism-5](prism-5-pay-all-uses-up-a-link.md) | `pay all` uses up a link that answers once, and leaves out the comment |
+| [prism-6](prism-6-pay-all-sends-half.md) | `pay OFFER all` sends half of a wallet that has two channels |
 | [probe-1](probe-1-a-false-funding-passes-for-proof.md) | a stranger turns all of a lone hub's open invoices `unknown`, on a current disk |
 | [probe-2](probe-2-a-wrong-clock-stays-confirmed.md) | a wrong clock that was outvoted stays confirmed, and outvotes a right one |
 | [probe-3](probe-3-a-younger-channel-proves-nothing.md) | after a restore, what was paid over a younger channel reads `open` and `failed` for good |
@@ -605,6 +622,8 @@ Some earlier bugs have some of those names too. Those that are open are in [the 
 | [probe-5](probe-5-a-final-failure-paid-under-another-key.md) | on a disk that is proved old, a payment that was made under a second key reads `failed` |
 | [probe-6](probe-6-a-returned-payment-stays-unknown.md) | a hub's payment that came back stays `unknown` |
 | [promises-1 to promises-4](promises-1-sound-nodes-run-the-code-for-lost-state.md) | sound nodes run the code for lost state |
+| [provider-1](provider-1-an-invoice-that-names-two-hubs-buys-no-room.md) | an invoice that named two hubs bought no room |
+| [provider-2](provider-2-a-full-phone-takes-a-used-phrase-for-new.md) | a phone with a Bitcoin node took a used phrase for a new one |
 | [pulses-1](pulses-1-a-far-machine-keeps-its-leads.md) | a machine whose links have become slow never gives up its leads |
 | [pulses-2](pulses-2-a-link-that-stalls-is-trusted-again.md) | a link that connects and then stalls is never avoided |
 | [pulses-3](pulses-3-a-stalling-machine-gets-its-leads-back.md) | a machine that keeps stalling gets its leads back each time |
@@ -613,6 +632,10 @@ Some earlier bugs have some of those names too. Those that are open are in [the 
 | [purse-5](purse-5-an-opener-burns-its-bond-as-a-fee.md) | an opener burnt its bond as the commitment's fee |
 | [push-1](push-1-a-restored-hub-forgets-a-push.md) | a restored hub forgets a payment that it has collected and not yet spliced in |
 | [push-2](push-2-no-money-is-kept-for-a-debt.md) | the wallet keeps nothing for a debt that a new channel is to repay |
+| [quarry-1 and scroll-7](quarry-1-a-joined-payment-cannot-be-cancelled.md) | a payment that had joined a splice could not be cancelled |
+| [quarry-2](quarry-2-a-closing-total-drops-its-fraction.md) | a closing channel's total drops its fraction of a satoshi |
+| [quarry-3](quarry-3-a-held-coin-makes-the-wallet-empty.md) | a hub stops forwarding for a block while a settlement holds its only coin |
+| [quarry-4](quarry-4-a-member-that-reconnects-leaves.md) | a member that reconnects within one Step leaves its settlement |
 | [queue-1](queue-1-a-restored-hub-leaves-a-queued-push-unpaid.md) | a restored hub leaves a queued push unpaid |
 | [quorum-1](quorum-1-any-start-wipes-the-last-word.md) | any start wipes the last word |
 | [quorum-2](quorum-2-a-mute-machine-is-never-spared.md) | a machine that can be dialled and sends nothing is never spared |
@@ -632,6 +655,7 @@ Some earlier bugs have some of those names too. Those that are open are in [the 
 | [raft-8](raft-8-two-advisers.md) | after 10 minutes of one cut link, replicas move to and fro |
 | [raft-9](raft-9-add-waits-for-a-hung-disk.md) | `cluster add` and `cluster drain` hang while one machine's disk does |
 | [rates-1](rates-1-closing-offer-before-our-shutdown.md) | a busy node refuses Core Lightning's closing offer after a reconnection |
+| [reader-1](reader-1-a-long-mild-surge-goes-on-refusing.md) | a long, mild surge goes on refusing for 20 s after it ends |
 | [reader-1](reader-1-quick-blocks-starve-an-export.md) | an export never answers while empty blocks come quickly |
 | [rebalance-1](rebalance-1-restarts-put-off-a-rebalancing.md) | a restart in each block put off a rebalancing for good |
 | [receipt-1 to receipt-4](receipt-1-holes-in-the-receipts.md) | holes in the receipts of a restored hub |
@@ -653,6 +677,11 @@ Some earlier bugs have some of those names too. Those that are open are in [the 
 | [relay-4](relay-4-an-unknown-outcome-is-reported-as-failed.md) | a payment with an undecided part is reported as failed |
 | [relay-5](relay-5-the-parts-of-a-lost-relay-are-not-booked.md) | the parts of a relay that an override has lost are not booked |
 | [relay-6](relay-6-an-offline-payee-is-retried-by-trampoline.md) | a payment to an offline peer of the hub is retried at the trampoline price |
+| [relic-1](relic-1-a-copy-of-a-quiet-hub-starts.md) | a copy of a quiet hub started beside its original |
+| [relic-2](relic-2-a-dropout-leaves-the-state-open.md) | a dropout of 2.5 s leaves a stopping wallet's state open |
+| [relic-3](relic-3-a-front-listens-before-it-answers.md) | a starting front listened for seconds before it answered |
+| [relic-4](relic-4-a-sweep-before-finalize-takes-what-it-should-keep.md) | until an upgrade is finalized, the cold sweep takes what it should keep |
+| [relic-5](relic-5-many-withdrawals-pass-the-hubs-quota.md) | many withdrawals passed the hub's quota for backups |
 | [relics-1](relics-1-a-hair-of-margin.md) | a commitment 1 sat/kw over the market switches off a phone's early close |
 | [relics-2](relics-2-a-phone-with-no-coin-holds-through-a-rise.md) | a phone with no coin holds a payment while the market passes its commitment |
 | [relics-3](relics-3-a-forced-close-is-also-signed.md) | an early closing offer forces the close, and is then signed too |
@@ -702,9 +731,19 @@ Some earlier bugs have some of those names too. Those that are open are in [the 
 | [roll-1](roll-1-a-retry-under-another-token-pays-twice.md) | a retry under a successor token paid twice |
 | [roll-11](roll-11-a-silence-ends-the-wait-for-forwards.md) | a silence or a restart ended the wait for a drained machine's forwards |
 | [roll-12](roll-12-a-splice-outlives-a-revocation.md) | a splice call could outlive `token revoke` |
+| [roll-13](roll-13-a-rehearsal-replaces-the-mark.md) | a rehearsal's copy replaced the real machine's mark |
+| [roll-14](roll-14-a-young-front-hides-a-loss.md) | a young front that was down at a promotion hid a loss |
 | [roll-15](roll-15-a-timed-out-payment-counts-as-delivered.md) | a payment that timed out after its preimage still counted as delivered |
 | [roll-16](roll-16-bumps-pass-a-callers-fee-limit.md) | automatic bumps pass a caller's fee limit |
+| [roll-17](roll-17-a-withdrawn-offer-comes-back.md) | a withdrawn offer was payable again after a restore |
+| [roll-18](roll-18-a-cancelled-candidate-and-an-ignored-feerate.md) | a cancelled candidate looked alive, and a feerate was ignored in silence |
+| [roll-19](roll-19-a-panic-outside-a-step.md) | a panic in the curve engine or in an effect ended the process |
 | [roll-2](roll-2-a-retried-offer-is-paid-twice-after-a-restore.md) | a retried offer was paid twice after a restore |
+| [roll-20](roll-20-nothing-scrubs-a-lone-node.md) | nothing scrubbed a lone node |
+| [roll-22](roll-22-a-stranger-shuts-out-a-wallets-address-and-offers.md) | a stranger could shut out a wallet's address and offers |
+| [roll-23](roll-23-blocks-with-room-and-evicted-parents.md) | blocks with room ratcheted a settlement's fee, and an evicted parent's child waited |
+| [roll-24](roll-24-an-offers-key-signs-in-variable-time.md) | an offer's key signed in variable time |
+| [roll-25](roll-25-refusals-for-missing-inputs.md) | 44 refusals for `missingorspent` in every `harbor.toml` |
 | [roll-3](roll-3-a-survivor-that-lacks-old-history-never-serves.md) | a survivor that lacked its old penalty history never served again |
 | [roll-4 and sealed-7](roll-4-a-busy-old-phone-keeps-a-restore-out.md) | a phone in use kept its owner's restore out |
 | [roll-5](roll-5-a-wallet-at-its-quota.md) | a wallet at its quota could neither pay nor prune |
@@ -731,9 +770,18 @@ Some earlier bugs have some of those names too. Those that are open are in [the 
 | [scale-1, scale-2, scale-3](scale-1-one-machines-fault-spreads.md) | one machine's flipped bit or panic spread to the hub |
 | [scribe-1](scribe-1-a-repeated-splice-is-charged-again.md) | a repeated splice is charged again |
 | [scribe-2 and scribe-3](scribe-2-coins-for-the-reserve-refuse-a-spend.md) | the coins that were to be cut for the reserve had a spend refused |
+| [scripts-2](scripts-2-a-spliced-channel-leaves-the-graph.md) | a spliced channel leaves the graph |
 | [The scripts](scripts.md) | the scripts of earlier bugs against 0.6.0, and the tests that replace those that stopped |
+| [scroll-1](scroll-1-an-invoice-for-nearly-all-the-room-cannot-be-paid.md) | an invoice for nearly all the room of two channels could not be paid |
+| [scroll-2](scroll-2-a-joined-splice-changes-its-status-with-no-event.md) | a splice that had joined another changed its status with no event |
+| [scroll-3](scroll-3-a-renewal-revives-a-secret.md) | renewing an expired token revives an earlier secret |
+| [scroll-4](scroll-4-an-unlimited-tokens-spending-overflows.md) | an unlimited token's spending overflows |
+| [scroll-5](scroll-5-everything-leaves-a-splice-out-behind.md) | a withdrawal of everything leaves a confirmed splice-out behind |
+| [scroll-6](scroll-6-an-invoice-for-two-channels-never-buys-room.md) | an invoice for two channels never bought room |
+| [scroll-7](scroll-7-a-joined-payment-cannot-be-cancelled.md) | a payment that had joined a splice could not be cancelled |
 | [sealed-1](sealed-1-a-resumed-phone-gives-back-a-paid-invoice.md) | a resumed phone gave back a paid invoice |
 | [sealed-10](sealed-10-a-vault-that-was-left-twice.md) | a vault that was left twice was never told |
+| [sealed-11](sealed-11-a-stop-leaves-the-state-open-after-one-reset.md) | an orderly stop leaves the state open after one reset |
 | [sealed-12](sealed-12-a-full-wallet-cannot-leave.md) | a full wallet could not leave its vault |
 | [sealed-13](sealed-13-no-phone-is-asked-to-seal.md) | after a failover no phone was asked to seal |
 | [sealed-14](sealed-14-a-write-that-no-standby-has.md) | on mainnet the vault acknowledged a write that no standby had |
@@ -743,10 +791,12 @@ Some earlier bugs have some of those names too. Those that are open are in [the 
 | [sealed-3, 4, 5 and 13](sealed-3-an-old-primary-stops-the-vault.md) | the vault did not follow a failover of PostgreSQL |
 | [sealed-4](sealed-4-a-vault-stays-down-after-a-failover.md) | the vault stayed down if the primary first lost its standbys |
 | [sealed-5](sealed-5-a-silent-host-with-two-addresses.md) | a silent host with two addresses kept the vault down |
+| [sealed-6](sealed-6-a-woken-phone-waits-on-a-dead-connection.md) | a woken phone waits 10 s on a dead connection to its vault |
 | [sealed-7](sealed-7-a-phone-in-use-cannot-be-replaced.md) | a phone that was in use could not be replaced |
 | [sealed-8](sealed-8-a-restored-hub-does-not-wait-for-its-vault.md) | a restored hub did not wait for a vault that was restarting |
 | [sealed-9](sealed-9-a-hubs-machines-cut-each-other-off-from-the-vault.md) | a hub's machines cut each other off from the vault |
 | [seam-1](seam-1-a-restore-leaves-an-addresses-invoice-open.md) | a restore left the invoice of a Lightning address open, and it was paid twice |
+| [seam-2](seam-2-a-new-price-strands-a-queued-purchase.md) | a new price stranded every queued purchase of capacity |
 | [seam-3](seam-3-a-rotated-token-cannot-find-its-payment.md) | a rotated token was told that its own payment did not exist |
 | [seam-4](seam-4-a-hub-with-a-token-key-sells-capacity-to-anybody.md) | a hub with a token key sells capacity to anybody |
 | [seam-5](seam-5-a-long-key-ends-the-lists.md) | a long key ended the lists of payments and the history |
@@ -777,6 +827,9 @@ Some earlier bugs have some of those names too. Those that are open are in [the 
 | [seeds-138281351](seeds-138281351-the-check-takes-a-claim-for-lighter.md) | the simulator takes a claim for lighter than it is |
 | [seeds-165](seeds-165-three-seeds-of-one-commit.md) | a bump was never answered, and two checks of the simulator were wrong |
 | [seeds-240212729](seeds-240212729-the-check-wanted-a-replaced-splice-pending.md) | the outside check wanted a replaced splice to be pending |
+| [seeds-27011206](seeds-27011206-a-reorg-is-a-gap.md) | the simulator did not know that a reorg is a gap |
+| [seeds-27011307](seeds-27011307-a-move-hides-a-lost-preimage.md) | a move hides a preimage that an override has lost |
+| [seeds-27012016](seeds-27012016-a-restored-hub-loses-a-first-payments-funding.md) | a restored hub lost the funding of a first payment's channel |
 | [seeds-459001634](seeds-459001634-a-half-copied-channel.md) | a leaderless shard raised an alarm for a channel that a move had half copied |
 | [seeds-75066916](seeds-75066916-the-outside-check-met-a-known-wait.md) | a survivor that was down for a second vouched for nobody |
 | [seeds-9100082](seeds-9100082-a-prepaid-claim-is-the-payers-price.md) | the simulator held a prepaid claim to the wrong node's estimate |
@@ -866,7 +919,14 @@ Some earlier bugs have some of those names too. Those that are open are in [the 
 | [strain-5](strain-5-a-restored-hub-crashes-on-its-own-timeout.md) | a restored hub crashes at every start once its own timeout is mined |
 | [strain-7](strain-7-drafts-cut-off-a-peer-with-many-channels.md) | a hub cut off a merchant with hundreds of channels in settlements |
 | [strain-8](strain-8-unfunded-channels-fill-the-memory.md) | unfunded channels kept a hub from finishing its start |
+| [street-1](street-1-offers-fail-behind-nodes-that-forward-no-onion-messages.md) | offers failed behind nodes that forward no onion messages |
+| [street-2](street-2-a-short-blinded-invoice-of-lnd-is-never-paid.md) | a blinded invoice of lnd that lasted under half an hour was never paid |
 | [street-3](street-3-what-a-payment-bought-is-not-in-the-history.md) | what a payment had bought was lost if the app missed the answer |
+| [street-4](street-4-pay-all-behind-a-providers-fee.md) | `pay all` fails for an offer or an address behind a provider's fee |
+| [street-5](street-5-a-fraction-of-a-satoshi.md) | `pay all` asks an address for a fraction of a satoshi |
+| [street-6](street-6-a-slow-clock-shuts-a-wallets-address.md) | a clock that is 12 minutes slow shuts a wallet's address |
+| [street-7](street-7-the-price-that-was-shown-is-refused.md) | the price that was shown is refused once the rate has ticked |
+| [street-8](street-8-a-payees-reason-is-lost.md) | the payee's reason for a refusal is lost |
 | [stress-1](stress-1-strangers-that-do-not-read.md) | 300 strangers that do not read hold a hub at 8 GB |
 | [stress-2](stress-2-a-copy-is-too-old-on-arrival.md) | a machine that needs a large shard never catches up while the hub is busy |
 | [stress-3](stress-3-a-stall-leaves-every-member-out.md) | a stall of 3 s at the hub leaves every member out of a settlement for good |
@@ -906,6 +966,7 @@ Some earlier bugs have some of those names too. Those that are open are in [the 
 | [tapes-5](tapes-5-a-payment-to-an-offer-at-the-payers-own.md) | a payment to an offer at the payer's own hub falls back to that hub's trampoline, and costs nine times as much |
 | [tboth](tboth-an-old-device-replaced-claims.md) | an old device replaced its successor's claims at the tower |
 | [tclus-1](tclus-1-new-disks-lack-the-history.md) | replacing every disk in turn erased the history of forwards |
+| [tcluster-4](tcluster-4-a-revocation-slows-with-each-splice.md) | a revocation slows with each splice that a token has made |
 | [tcluster](tcluster-keys-and-repairs.md) | keys after a fault, and repairs that wait for each other |
 | [thatcher-1](thatcher-1-a-key-from-before-the-proof-pays-twice.md) | a key that is retried before a restore is proved pays twice |
 | [thub-1](thub-1-a-proof-that-the-hub-had-lost.md) | a payer got a proof that the hub then lost |
@@ -914,6 +975,8 @@ Some earlier bugs have some of those names too. Those that are open are in [the 
 | [tiller-1](tiller-1-a-burst-across-the-upgrade.md) | payments that are signed at the upgrade stop a channel for good |
 | [tiller-2](tiller-2-a-restored-hub-loses-a-cancelled-forward.md) | a hub on an old disk loses a forward that its payee cancels |
 | [timeline-1](timeline-1-a-repayment-was-counted-twice.md) | the history counts a payment twice when a new channel delivers it |
+| [tlast-2](tlast-2-damaged-marks-stop-a-start.md) | damage beside the marks stopped a start |
+| [tlast-4](tlast-4-a-leader-with-no-history-names-no-head.md) | `cluster status --wait` timed out if one machine kept no history |
 | [toffer-1, -5, -6, tclus-2](toffer-1-lesser-finds.md) | lesser finds in the first offers, and in overrides |
 | [toffer-2 and toffer-4](toffer-2-what-a-restored-wallet-forgets.md) | a restored wallet left a repayment out of its history, and took a second payment for an offer's invoice |
 | [toffer-3](toffer-3-a-path-key-that-is-no-point.md) | one HTLC took a routing peer's channel down until it was force-closed |
@@ -957,6 +1020,7 @@ Some earlier bugs have some of those names too. Those that are open are in [the 
 | [unlisted-40](unlisted-40-a-rejected-bump-is-mined.md) | a bump that was rejected is mined |
 | [unlisted-41](unlisted-41-core-lightning-loses-payments-in-a-pause.md) | a channel with Core Lightning must carry no payments while it is spliced |
 | [unlisted-46](unlisted-46-a-first-payment-loses-its-room.md) | a first payment loses its room, and a failover doubles a wait |
+| [unlisted-47, disks-6](unlisted-47-shards-of-different-histories-never-merge.md) | shards with different histories never merge |
 | [unlisted-48](unlisted-48-four-anomalies-under-load.md) | four anomalies under load were never traced |
 | [unlisted-5](unlisted-5-losses-that-stay-open.md) | losses to fees, reorgs and servers that stay open |
 | [unlisted-6, unlisted-2](unlisted-6-lost-revocations-punish-nobody.md) | a node cannot punish what was revoked in records that it has lost |
@@ -964,10 +1028,14 @@ Some earlier bugs have some of those names too. Those that are open are in [the 
 | [provider-2, unlisted-22](unread-blocks.md) | a balance was complete although blocks that mattered were unread |
 | [network-2, network-3, network-7](unread-scripts.md) | a script that a server had not shown passed for an empty one |
 | [upkeep-1](upkeep-1-a-restore-from-before-the-upgrade.md) | a cluster that is restored from before its upgrade runs at the old format |
+| [upkeep-10](upkeep-10-an-own-certificate-stops-every-command.md) | a certificate of the operator's own stops every command |
+| [upkeep-11](upkeep-11-a-renewed-certificate-is-ignored-in-silence.md) | a renewed certificate is ignored in silence |
+| [upkeep-12](upkeep-12-an-added-machine-cannot-go-back.md) | a machine that is added during an upgrade cannot go back |
 | [upkeep-13](upkeep-13-finalize-stops-the-only-holders-of-the-forwards.md) | `finalize` stopped the only machines that had the history of forwards |
 | [upkeep-2](upkeep-2-a-reload-stops-every-payment-beyond-the-hub.md) | a reload stops every payment beyond the hub |
 | [upkeep-3](upkeep-3-a-queued-payout-passes-the-list.md) | a queued payout passes the list of addresses |
 | [upkeep-4](upkeep-4-a-sweep-passes-its-fee-limit.md) | a sweep pays far more than its fee limit |
+| [upkeep-5](upkeep-5-the-cold-sweep-never-happens.md) | the cold sweep never happens |
 | [upkeep-6](upkeep-6-forwards-hides-the-payments-that-needed-room.md) | `forwards` hid a customer's payments that needed room |
 | [upkeep-7](upkeep-7-a-new-limit-forgets-what-was-spent.md) | a new limit forgot what the token had spent |
 | [upkeep-8](upkeep-8-a-second-rotation-ends-the-grace.md) | a second rotation ended the grace |
@@ -1016,4 +1084,8 @@ Some earlier bugs have some of those names too. Those that are open are in [the 
 | [wiles-3](wiles-3-an-early-close-gives-a-false-reason.md) | the early close for a rise comes unannounced, for nothing, and with a false reason |
 | [wire-1](wire-1-a-crowd-pings-together.md) | a crowd that connected together pings together |
 | [witness-2](witness-2-a-second-copy-drops-relayed-letters.md) | an override that lost nothing dropped letters during a move |
+| [wrench-1](wrench-1-a-rolling-upgrade-waits-for-good.md) | a rolling upgrade waits for a move that nobody will make |
+| [wrench-2](wrench-2-invoices-use-up-the-ballast.md) | invoices use up the ballast's room |
+| [wrench-3](wrench-3-an-old-founder-cannot-join-on-an-empty-disk.md) | a founder that 0.6.0 made cannot join again on an empty disk |
+| [wrench-4](wrench-4-an-old-wallet-and-a-restored-tower.md) | a running wallet of 0.6.0 says `guarded` after its tower is restored |
 | [wright-1 to wright-4](wright-1-what-the-planner-still-gets-wrong.md) | what the planner of coins got wrong |
