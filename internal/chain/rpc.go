@@ -69,9 +69,6 @@ type RPC struct {
 	silence             time.Duration
 	// ahead is by how much our clock was ahead of the server's, when that last told the time.
 	ahead atomic.Int64
-	// told is that time. apart says that the server is on another host, as far as the addresses show.
-	told  atomic.Pointer[toldDate]
-	apart atomic.Bool
 }
 
 // NewRPC does not connect yet.
@@ -80,6 +77,9 @@ func NewRPC(address, user, password string) *RPC {
 	transport := &http.Transport{IdleConnTimeout: 20 * time.Second}
 	return &RPC{url: address, user: user, password: password, http: &http.Client{Transport: transport}, silence: rpcSilence}
 }
+
+// noteDate takes the time at which we asked, so that neither a slow answer nor a sleep can pass for a fast clock.
+func (r *RPC) noteDate(asked, theirs time.Time) { r.ahead.Store(int64(asked.Round(0).Sub(theirs))) }
 
 // Close drops idle connections.
 func (r *RPC) Close() { r.http.CloseIdleConnections() }
@@ -197,7 +197,7 @@ func (r *RPC) post(ctx context.Context, calls []*call, most int, heard func()) e
 	if err != nil {
 		return err
 	}
-	req, err := http.NewRequestWithContext(r.locating(ctx), http.MethodPost, r.url, bytes.NewReader(body))
+	req, err := http.NewRequestWithContext(ctx, http.MethodPost, r.url, bytes.NewReader(body))
 	if err != nil {
 		return err
 	}

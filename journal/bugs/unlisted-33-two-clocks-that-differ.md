@@ -1,6 +1,6 @@
 # unlisted-33, warden-6: with one machine down, two clocks that differ stop invoices
 
-**Known** in 0.4.0, as the price of the fix of field-8. It is narrowed. The rest has `TestOpenBugTwoClocksThatDifferLeaveTheDateUnknown`.
+**Known** in 0.4.0, as the price of the fix of field-8. It is still open (`TestOpenBugTwoClocksThatDifferLeaveTheDateUnknown`).
 
 **Cause.** After a restart, neither of two clocks has been confirmed, and nothing else has a say.
 
@@ -9,12 +9,6 @@ The model that tested disks and clocks then found that it had no effect on the r
 
 Even a working form would leave clocks that differ by less. Consensus lets a block's date be hours off, so the chain allows both.
 
-**Fix** (`replica/clock.go`, `chain/clock.go`). The chain server dates its answers, to the second. A clock that agrees with it counts as confirmed, and so outvotes one that is not. The reports carry that credit already, so machines of 0.6.0 heed it.
-
-The server can only confirm. To let it vote against a clock would have a server on the faulty host outvote the sound machine. For the same reason a server at the machine's own address does not count, and a clock that others have outvoted gains nothing from one.
-
-**Tests.** `TestAWitnessBreaksTheTieOfTwoClocks`, `TestAWitnessDoesNotConfirmAClockThatIsOutvoted` and `TestOnlyAServerOnAnotherHostTellsTheDate`. On the real programs two machines of three were started, one an hour slow, with the server at another address. The slow one was outvoted, and once the groups had been overridden both made invoices with the right date. Before, both refused.
-
-**Cost.** A shared server that has a faulty machine's clock under another address, as in a container, makes that clock win. The hub used to refuse invoices then.
-
-**What is left.** Machines that each run their own server still have no third clock. Nor does the server decide between two clocks that were both confirmed before.
+**A second attempt, also undone** ([the patch](../a-third-clock.patch)). The chain server dates its answers, so a clock that agreed with a server at another address counted as confirmed. On the real programs that broke the tie.
+But a server in a container has another address and its host's clock. It then confirmed the wrong clock, which [outvoted the sound one](sieve-1-a-container-confirms-a-wrong-clock.md). Wrong dates are worse than no invoices.
+What is left to try is a credit of its own for a server's word, which beats only a clock whose own server has answered and disagrees.

@@ -140,9 +140,6 @@ func (s Setup) Start(ctx context.Context, log *slog.Logger, observer op.Observer
 		return nil, err
 	}
 	m.lookout.Store(m.chain.Lookout())
-	if full, ok := m.chain.(*chain.Client); ok {
-		host.SetWitness(full.ServersDate)
-	}
 	m.Node, err = s.startNode(ctx, m, log, observer)
 	if err != nil {
 		m.chain.Close()

@@ -24,17 +24,10 @@ type clock struct {
 	// disputed says that another clock differs from this one, and that nothing shows which is right.
 	disputed atomic.Bool
 	// earned is the credit that the last comparisons have left it.
-	earned  atomic.Uint32
-	witness atomic.Pointer[Witness]
+	earned atomic.Uint32
 	// met has, by machine, this one's age at its first packet, and then a negative number once their clocks are compared.
 	met [MaxMachines]atomic.Int64
 }
-
-// Witness returns the time by a clock that is on none of the machines, or false.
-type Witness func() (time.Time, bool)
-
-// SetWitness lets another clock confirm this machine's. It has no vote against it.
-func (h *Host) SetWitness(w Witness) { h.clock.witness.Store(&w) }
 
 // reading is the date by other clocks, at a moment of this machine's monotonic one.
 type reading struct {
@@ -76,23 +69,10 @@ func (c *clock) steady(now time.Time) time.Time {
 }
 
 func (c *clock) credit(now time.Time) credit {
-	if c.witnessed(now) {
-		return confirmed
-	}
 	if sound := c.sound.Load(); sound == nil || (reading{date: sound.Round(0), at: *sound}).ahead(now).Abs() > clockTolerance/2 {
 		return unproven
 	}
 	return credit(c.earned.Load())
-}
-
-// witnessed is false of a clock that is outvoted. The witness only breaks a tie.
-func (c *clock) witnessed(now time.Time) bool {
-	witness := c.witness.Load()
-	if witness == nil || c.wrong.Load() {
-		return false
-	}
-	date, told := (*witness)()
-	return told && now.Round(0).Sub(date).Abs() <= clockTolerance/2
 }
 
 // compare takes the other machines' readings. The median of them counts if most of all the clocks are near it, and else one that

@@ -147,50 +147,8 @@ func TestAnOutvotedClockStaysWrongUntilItIsSetOrAgreedWith(t *testing.T) {
 	require.False(t, c.wrong.Load())
 }
 
-// Each machine has just started, and the second one's clock is an hour slow.
-func TestAWitnessBreaksTheTieOfTwoClocks(t *testing.T) {
-	const slow = time.Hour
-	now := time.Now()
-	for name, c := range map[string]struct {
-		vouched [2]bool
-		known   bool
-	}{
-		"for the right one": {[2]bool{true, false}, true},
-		"for neither":       {},
-		"for both":          {vouched: [2]bool{true, true}},
-	} {
-		hosts, nows := [2]*Host{new(Host), new(Host)}, [2]time.Time{now, now.Add(-slow)}
-		for i, h := range hosts {
-			date := now.Round(0)
-			if c.vouched[i] {
-				date = nows[i].Round(0)
-			}
-			h.SetWitness(func() (time.Time, bool) { return date, c.vouched[0] })
-		}
-		for range 3 {
-			for i, h := range hosts {
-				h.clock.compare(nows[i], []reading{{nows[1-i].Round(0), nows[i], hosts[1-i].clock.credit(nows[1-i])}})
-			}
-		}
-		for _, h := range hosts {
-			require.Equal(t, !c.known, h.DateUnknown(), name)
-		}
-		require.False(t, hosts[0].clock.wrong.Load(), name)
-		require.Equal(t, c.known, hosts[1].clock.skew(nows[1]) == -slow, name)
-	}
-}
-
-func TestAWitnessDoesNotConfirmAClockThatIsOutvoted(t *testing.T) {
-	now, h := time.Now(), new(Host)
-	h.SetWitness(func() (time.Time, bool) { return now.Round(0), true })
-	ahead := reading{date: now.Round(0).Add(time.Hour), at: now}
-	h.clock.compare(now, []reading{ahead, ahead})
-	require.Equal(t, -time.Hour, h.clock.skew(now))
-	require.Equal(t, unproven, h.clock.credit(now))
-}
-
 func TestOpenBugTwoClocksThatDifferLeaveTheDateUnknown(t *testing.T) {
 	now, h := time.Now(), new(Host)
 	h.clock.compare(now, []reading{{date: now.Round(0).Add(-time.Hour), at: now}})
-	openbugs.Expect(t, "unlisted-33", !h.DateUnknown(), "a machine whose clock is right makes invoices beside one whose clock is wrong, with no witness")
+	openbugs.Expect(t, "unlisted-33", !h.DateUnknown(), "a machine whose clock is right makes invoices beside one whose clock is wrong")
 }
