@@ -29,7 +29,7 @@ func (s Setup) startArchive(m *Machine, log *slog.Logger) {
 	}
 	m.archive.Start(archive.Config{
 		FS: vfs.Default, Dir: s.Dir.Forwards(), KeepFor: s.Config.History.KeepFor(), MaxBytes: s.Config.History.MaxMiB << 20,
-		Now: time.Now, DateUnknown: m.Host.DateUnknown, Log: log,
+		Now: time.Now, DateUnknown: m.Host.GroupsUndated, Log: log,
 		TipDate: func() time.Time { return m.lookout.Load().TipDate() },
 		DiskLow: func() bool {
 			space := m.Host.Space()

@@ -124,6 +124,11 @@ func (h *Host) Date() time.Time {
 // DateUnknown reports whether the machines' clocks differ, with no way to tell which is right. Nothing that lasts may then go by the date.
 func (h *Host) DateUnknown() bool { return h.clock.disputed.Load() }
 
+// GroupsUndated is DateUnknown for the groups. They go by this machine's clock, so it also holds while that has been wrong since the start.
+func (h *Host) GroupsUndated() bool {
+	return h.DateUnknown() || h.clock.skew(h.clock.steady(time.Now())) != 0
+}
+
 // meetingTakes is how long a machine's first packets may be dropped for want of its date.
 const meetingTakes = time.Second
 

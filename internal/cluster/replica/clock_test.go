@@ -152,3 +152,15 @@ func TestOpenBugTwoClocksThatDifferLeaveTheDateUnknown(t *testing.T) {
 	h.clock.compare(now, []reading{{date: now.Round(0).Add(-time.Hour), at: now}})
 	openbugs.Expect(t, "unlisted-33", !h.DateUnknown(), "a machine whose clock is right makes invoices beside one whose clock is wrong")
 }
+
+func TestGroupsHaveNoDateOnAMachineThatStartedWithAnOutvotedClock(t *testing.T) {
+	now, h := time.Now(), new(Host)
+	behindBy := func(d time.Duration) []reading {
+		return []reading{{date: now.Round(0).Add(-d), at: now}, {date: now.Round(0).Add(-d), at: now}}
+	}
+	h.clock.compare(now, behindBy(2*time.Hour))
+	require.False(t, h.DateUnknown(), "the machine dates invoices by the others")
+	require.True(t, h.GroupsUndated())
+	h.clock.compare(now, behindBy(0))
+	require.False(t, h.GroupsUndated())
+}
