@@ -11,6 +11,7 @@ import (
 
 	"harborlane.example/spliced/internal/bolt/keys"
 	"harborlane.example/spliced/internal/chain/consensus"
+	"harborlane.example/spliced/internal/lab/openbugs"
 )
 
 const network = "network = \"regtest\"\n"
@@ -203,4 +204,15 @@ func TestAFounderStartsOnceItsListHasAnAddedMachine(t *testing.T) {
 
 	c.Cluster.Founders = 4
 	require.ErrorContains(t, d.Claim(c, secrets.Seed), "wrong cluster.founders")
+}
+
+// The settings of 0.6.0 do not count the founders, so the only record of that is on the disk that is lost.
+func TestOpenBugAFounderWhoseListHasGrownMiscountsOnAnEmptyDisk(t *testing.T) {
+	d, c, secrets := Dir(t.TempDir()), clustered(), NewSecrets(consensus.Regtest)
+	require.NoError(t, d.Create(c, secrets))
+	c.Cluster.Machines = append(c.Cluster.Machines, Machine{Mesh: "added:1", Peer: "added:2"})
+	require.NoError(t, os.RemoveAll(d.Data()))
+	require.NoError(t, os.Mkdir(d.Data(), 0o700))
+	require.NoError(t, d.Claim(c, secrets.Seed))
+	openbugs.Expect(t, "wrench-3", d.Replica(c, secrets.Seed).Founders == 3, "an emptied founder counts the founders as the others do")
 }
