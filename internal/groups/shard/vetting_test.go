@@ -89,6 +89,19 @@ func TestNoChannelIsFundedForAPaymentThatThePayeeCannotRead(t *testing.T) {
 	}
 }
 
+func TestAPaymentThatThePayeeWouldRefuseTakesOverNoUnpaidChannel(t *testing.T) {
+	m := newMarket(t)
+	m.refuse(m.payer.Node, 1, firstAmount)
+	m.wire.From(m.phone).Release()
+
+	probe := m.invoice(220_000_000) // The channel could hold it, and its fee is higher.
+	probe.Hash[0]++
+	require.Equal(t, op.Rejected, m.pay(m.payer.Node, probe, 3*time.Second).Failure.Code)
+
+	m.succeeds(m.invoice(firstAmount))
+	m.paidOnce()
+}
+
 func TestAnInvoiceLastsWhileItsChannelIsOpened(t *testing.T) {
 	for _, comes := range []bool{true, false} {
 		m := newMarket(t)

@@ -157,9 +157,12 @@ func (s *Seller) pursue(o *order, asks *int) {
 	case !s.rouse(o, f):
 	case unpaid != nil && s.regroup(o, f, o.Amount): // The payee would fail a part too many, and so leave its share of the fee unpaid.
 	case unpaid != nil:
-		if s.carrying(unpaid) {
+		switch {
+		case s.carrying(unpaid):
 			o.hinder(now)
-		} else if unpaid.Online() && unpaid.Status() != op.ChannelOpening {
+		case !unpaid.Online() || unpaid.Status() == op.ChannelOpening:
+		// A sale raises the channel's price for good, and so can cost its former order another opening.
+		case unpaid.Opening.ZeroConf.Order == o.ID || s.vetted(o, f):
 			s.deliver(o, f, unpaid, s.resell(unpaid, o, fee))
 		}
 	case spliced != nil && s.awaitsRide(o, f, spliced):

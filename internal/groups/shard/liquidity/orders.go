@@ -59,7 +59,7 @@ type order struct {
 	// withheld is why the control group would open no channel at the last try, if a bound was the reason.
 	withheld string
 	pricing  *pricing
-	// vetting is set once its payee has been asked whether a channel should be opened for its payment.
+	// vetting is set once its payee has been asked whether a channel should be opened or resold for its payment.
 	vetting *vetting
 	// arrival is set while its payment is being offered as the push of a splice.
 	arrival *arrival

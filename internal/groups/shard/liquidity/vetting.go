@@ -9,7 +9,8 @@ import (
 )
 
 // A hub cannot tell whether the payee will take a payment: the invoice may have expired or been cancelled, or the payment
-// may be a probe. So it shows the payee the parts before it funds a channel, in an arrival_offer that names no channel.
+// may be a probe. So it shows the payee the parts before it funds a channel or resells an unpaid one, in an arrival_offer
+// that names no channel.
 
 // vetting is that question about an order's complete payment. It is void once the payment's parts change.
 type vetting struct {
