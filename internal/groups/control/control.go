@@ -202,6 +202,7 @@ func (c *control) Step(events []any) (wake time.Time) {
 	}
 	wake = group.Sooner(wake, group.Sooner(c.moves.Tick(), c.tokens.Tick()))
 	c.recountLoans()
+	c.storeHistoryID()
 	c.blocks.Rewatch()
 	return group.Sooner(wake, c.box.Flush())
 }

@@ -28,6 +28,14 @@ func (c *control) historyID() *op.HistoryID {
 	return &op.HistoryID{ID: fresh.ID}
 }
 
+// storeHistoryID draws the id of a wallet with a vault in the record that begins its history. A read is answered
+// while the vault is away, so an id that was drawn for one could be missing from a sealed head.
+func (c *control) storeHistoryID() {
+	if c.trust.Vaulted {
+		c.historyID()
+	}
+}
+
 // endHistory is for a loss that the control group's own epoch does not show.
 func (c *control) endHistory() {
 	if c.env.Get([]byte(keyspace.HistoryID)) != nil {

@@ -29,3 +29,23 @@ func TestAnOverrideOfAnyGroupEndsTheHistoryAndAFailoverDoesNot(t *testing.T) {
 		require.Equal(t, after, id())
 	}
 }
+
+// A read does not wait for a vault that is away, so a sealed head may lack whatever came after the start.
+func TestAWalletWithAVaultHasItsHistoryIDBeforeItIsAsked(t *testing.T) {
+	w, _, phones := rig.Star(t, 1, 1, rig.Options{})
+	phone := phones[0].Node
+	id := func() string {
+		w.Run()
+		return phone.Control().Ask(&op.GetHistoryID{}).(*op.HistoryID).ID
+	}
+	var earlier string
+	for _, begin := range []func(){phone.GiveVault, func() { phone.ResumeOpen(phone.Backup()) }} {
+		begin()
+		w.Run()
+		sealed, told := phone.Backup(), id()
+		require.NotEqual(t, earlier, told)
+		phone.Restore(sealed)
+		require.Equal(t, told, id())
+		earlier = told
+	}
+}
