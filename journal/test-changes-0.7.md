@@ -171,7 +171,7 @@ The judge of `check` passed five forged records, and now rejects each. `TestSmal
 
 ## A last reading, from eb38bdd9 on
 
-A third model that wrote none of the changes read every changed line of the tests, the simulator and `check` from eb38bdd9 to 6c63b0d4, and the new amendments. The lab's audit has not changed. It ran the tests that it changed, and repeated the new ones that use the real clock or several goroutines. It ran neither the simulator nor the amended scripts.
+A third model that wrote none of the changes read every changed line of the tests, the simulator and `check` from eb38bdd9 to d556679d, and the new amendments. The lab's audit has not changed. It ran the tests that it changed, and repeated the new ones that use the real clock or several goroutines. It ran neither the simulator nor the amended scripts.
 
 Two earlier changes had had no second reader, and both are right. 3bc8c549 asks for the same key. 01836bc3 only adds assertions, on a seeded model, and its bound from the 35th second is 0.6.0's percentile and limit.
 
@@ -188,6 +188,9 @@ Two earlier changes had had no second reader, and both are right. 3bc8c549 asks 
 | Test | Change | Is it as strict, and why |
 | --- | --- | --- |
 | `TestALongSurgeKeepsAdmittedPaymentsFastAndIsSoonOver`, at 1.3 only | Payments may be refused, and new ones must go through 20 s after the surge, not 5 s. An attempt may take 6.5 s, not 9.5 s. | **No, and the old test was not wrong.** 0.6.0 allowed 175 refusals from 5 s after the surge, and there are now 1,740. That is the price of the shorter line, and of serving the backlog in order. Nobody is abandoned. The test now bounds that count at 2,000, and allows no refusal in the surge's first 30 s. |
+| The simulator's `reportedUnfunded`, in three checks | A first payment may go undelivered if its channel's funding was never mined and a restored hub has logged that channel. | **No. It excuses a real loss, seeds-27012016, which is reported but not repaid.** The old checks were right. The excuse needs the log's line for that very channel, and the loss has an expected failure. The excuse must go when it is fixed. |
+| `TestAPromptPayerOfUpTo100000SatCostsNoClaims` | It is deleted. | It asserted a saving that was the cause of unlisted-11, and that is given up on purpose. No test now bounds the claims that such a payment uploads. |
+| `TestATowerThatDropsUpdatesIsCaughtInEachTheft` | It takes the first of 8 seeds that has a victim, where it took seed 1. | Each theft must still be caught, and a victim that is not robbed ends the search and fails it. Only its demand on seed 1 is looser. |
 | `TestPaymentsWaitInLineInOrderAndNobodyIsRefused` | Its payments wait about 3 s, not 9 s. | Its assertions are the same, for a line that is shorter on purpose. |
 | The simulator's `checkEarlyClaims` | After a reorg it allows 24 more blocks. | The old check was wrong, since the manual gives a peer that time. The new one allows the most that it can be, and does not end it after 60 s as the node does. Without a reorg it is the same. |
 | `TestOpenBugALostChannelUpdateIsReplaced`, and its plain sibling | A minute passes before the restore. | The expected failure still shows the bug. The plain test does not cover a restore within the second of the lost update. |
@@ -208,6 +211,10 @@ Two earlier changes had had no second reader, and both are right. 3bc8c549 asks 
 | The expected failures of stale-3 and dates-1 from the seed | Their wallet is in an app. | Yes. The same scenes on a server are plain tests. |
 | freshness's `tryAt` | It takes one more error as a refusal. | Yes. Only the new tests can cause that error. |
 | The simulator's `end.close` and `publishOldCommitments` | The first repeats a close that is `unavailable`, and the second makes a payment first. | Yes. No rule changed, and a theft now always has something to publish. |
+| unlisted-11's expected failure | It has two payments, and its old scene is a plain test. | Yes. The plain test requires what was expected, and that the preimage has left. |
+| The simulator's `timeOutSettledHTLCs`, and `amendments/sentry-2.patch` | The tower is down while payments are settled, for half of them in the simulator. | Yes. Only such a tower now lacks a claim, which both scenes need. No rule or verdict changed. |
+| `amendments/recorder-default-ppm.patch` | A policy with no `fee_limit_ppm` counts as 250,000. | Yes. That is the manual's new default, so the hub may keep less. |
+| The tests of a chain server as a witness of the date | They went with that fix, which was undone. | Yes. unlisted-33's expected failure is as it was before. |
 | `amendments/street-1.patch` | The script waits until the hub has an announcement. | Yes. That is set-up, and the verdict is the same. |
 | The simulator's `checkFee`, the ledger of the replicas' core, and the rules of `check` | See the section above. | They are stricter. |
 
