@@ -9,7 +9,7 @@ The work between 0.5.0 (fe792340) and 08fd08e5 is one commit in this repository.
 | --- | --- |
 | Start here | [What we measure](main-job.md), [the baseline commit](baseline.md), [what found the bugs](what-found-the-bugs.md), [what the fixes cost](cost-of-the-fixes.md) and [those of 0.6.0's bugs](cost-of-the-fixes-0.7.md), [comparing releases](release-comparisons.md), [checking 0.6.0](release-0.6.md), [earlier figures](earlier-figures.md) |
 | Bugs | [One file for each](bugs/README.md), [reading every method](reading-every-method.md), [the brief's promises](promises.md), [those that 0.6.0 weakened](weakened-promises.md) |
-| Protocol | [Settlements](settlement-protocol.md), [a channel's state](channel-state.md), [forwarding](forwarding.md), [a change of fees](policy-changes.md), [public channels](public-channels.md), [gossip](gossip.md), [blinded forwards and issuing offers](issuing-offers.md), [the route search](route-search.md), [the chain and the wallet](chain.md), [closing](onchain.md), [caveats that were wrong answers](caveats.md), [paying anyone](trampoline.md), [paying offers](paying-offers.md), [sharing the rates of onion messages](sharing-onion-messages.md), [one idea of waiting](one-idea-of-waiting.md) |
+| Protocol | [Settlements](settlement-protocol.md), [a channel's state](channel-state.md), [forwarding](forwarding.md), [a change of fees](policy-changes.md), [public channels](public-channels.md), [gossip](gossip.md), [blinded forwards and issuing offers](issuing-offers.md), [the route search](route-search.md), [the chain and the wallet](chain.md), [closing](onchain.md), [caveats that were wrong answers](caveats.md), [paying anyone](trampoline.md), [paying offers](paying-offers.md) and [its flooder](onion-flood.go.txt), [sharing the rates of onion messages](sharing-onion-messages.md), [one idea of waiting](one-idea-of-waiting.md) |
 | Money on chain | [Agreeing after a close](agreeing.md), [a phone with no coin](no-coin.md), [only the seed](only-the-seed.md), [seeing the chain](seeing-the-chain.md), [signet and mainnet](networks.md), [deadlines after a gap](deadlines-after-a-gap.md), [nonces](nonces.md), [the wallet's coins](coins.md), [the coin of a claim that was given up](coins-of-given-up-claims.md), [recalling coins from pinned closes](recalling-coins.md), [spending scarce coins](scarce-coins.md), [planning a phone's coins](planning-coins.md), [covering strangers' closes](covering-closes.md), [when one shard goes back](one-shard-goes-back.md), [the claim window](claim-window.md), [one limit for strangers](stranger-limit.md), [one model of fee risk](fee-risk.md), [bidding on credit](bidding-on-credit.md), [what a funding proves](what-a-funding-proves.md), [bounding strays](bounding-strays.md), [limits on bumps](limits-on-bumps.md) |
 | Phones | [The vault](vault.md), [open duties](open-duties.md), [evidence for fees](evidence-for-fees.md), [connected is not awake](awake.md), [members that sleep](sleeping-members.md), [which splices to accept](splice-admission.md), [updates that cross](crossing-updates.md), [a first payment](first-payment.md), [its price](prices.md), [resizing on arrival](resize-on-arrival.md), [many payouts in one splice](payouts.md), [deposits](deposits.md), [starting offline](starting-offline.md), [the light phone](light-phone.md), [the watchtower](tower.md), [a vault's quota](a-vaults-quota.md), [guarded by evidence](guarded-by-evidence.md), [unconfirmed states](unconfirmed-states.md), [sending less to a slow hub](quieter-phones.md), [kept connections to a keeper](kept-connections.md) |
 | The channel's code | [What it stores](what-a-channel-stores.md), [a splice as one value](splice-value.md), [words and types](words-and-types.md), [one onion for a forward](one-onion.md), [what is kept to punish](penalty-history.md), [the shard's table and services](shard-table.md), [offline channels on disk](offline-channels.md), [evicting early](early-eviction.md), [a channel's parts and phases](channel-parts.md) |
@@ -23,4 +23,4 @@ The work between 0.5.0 (fe792340) and 08fd08e5 is one commit in this repository.
 | Layout | [One folder for each layer](layers.md), [splitting the switch](splitting-the-switch.md) |
 | Accounts and fees | [One ledger](ledger.md), [raising a fee](fee-bumps.md) |
 | Checks of the checks | [CI side by side](ci.md), [Can the tests fail?](breaking-it.md), [flaky tests](flaky-tests.md), [reviews of changed tests](test-changes.md), [the scripts of earlier bugs](bug-scripts.md), [amendments to those scripts](amendments), [scenes that the entries play](scenes), [the tests that changed after 0.6.0](test-changes-0.7.md) |
-| Patches that were tried and not kept | [admission-mean](admission-mean.patch), [bundles](bundles.patch), [combs-affine](combs-affine.patch), [encrypted-token](encrypted-token.patch), [funding-handles](funding-handles.patch), [handshakes-by-cpu](handshakes-by-cpu.patch), [htlc-signatures](htlc-signatures.patch), [keeping-a-place](keeping-a-place.patch), [later-eviction](later-eviction.patch), [limit-by-wait](limit-by-wait.patch), [loss-as-a-wait](loss-as-a-wait.patch), [payments-before-the-crowd](payments-before-the-crowd.patch), [planner-variants](planner-variants.patch), [poller-slack](poller-slack.patch), [regaining-room](regaining-room.patch), [retrying-at-learned-bounds](retrying-at-learned-bounds.patch), [shared-iterator](shared-iterator.patch), [sieve](sieve.patch), [spare-followers](spare-followers.patch), [wire-counts](wire-counts.patch), [wire-options](wire-options.patch), [wire-unnested](wire-unnested.patch) |
+| Patches that were tried and not kept | [a-third-clock](a-third-clock.patch), [admission-mean](admission-mean.patch), [bundles](bundles.patch), [combs-affine](combs-affine.patch), [encrypted-token](encrypted-token.patch), [funding-handles](funding-handles.patch), [handshakes-by-cpu](handshakes-by-cpu.patch), [htlc-signatures](htlc-signatures.patch), [keeping-a-place](keeping-a-place.patch), [later-eviction](later-eviction.patch), [limit-by-wait](limit-by-wait.patch), [loss-as-a-wait](loss-as-a-wait.patch), [payments-before-the-crowd](payments-before-the-crowd.patch), [planner-variants](planner-variants.patch), [poller-slack](poller-slack.patch), [regaining-room](regaining-room.patch), [retrying-at-learned-bounds](retrying-at-learned-bounds.patch), [shared-iterator](shared-iterator.patch), [sieve](sieve.patch), [spare-followers](spare-followers.patch), [wire-counts](wire-counts.patch), [wire-options](wire-options.patch), [wire-unnested](wire-unnested.patch), [writing-off-listed-dust](writing-off-listed-dust.patch) |

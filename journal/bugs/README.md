@@ -13,9 +13,9 @@ This table has the last of those finds. [Their leads](leads-0.7.md) have a file 
 
 | State | Bugs |
 | --- | --- |
-| Fixed | prism-1 to prism-4, prism-6, quarry-1 to quarry-4, relic-2 to relic-5, scroll-1 to scroll-7, seeds-27011307, wrench-1, wrench-2 |
-| Fixed, but for a small rest | prism-5, relic-1 |
-| Open | reader-1, seeds-27012016, wrench-3, wrench-4 |
+| Fixed | prism-1 to prism-4, prism-6, quarry-1 to quarry-4, relic-2 to relic-5, scroll-1 to scroll-7, seeds-32, seeds-27011307, sieve-1 to sieve-3, wrench-1, wrench-2 |
+| Fixed, but for a small rest | prism-5, relic-1, seeds-4 |
+| Open | reader-1, seeds-27012016, seeds-27020167, seeds-27020255, wrench-3, wrench-4 |
 
 ## The bugs of 0.4.0
 
@@ -830,6 +830,10 @@ Some earlier bugs have some of those names too. Those that are open are in [the 
 | [seeds-27011206](seeds-27011206-a-reorg-is-a-gap.md) | the simulator did not know that a reorg is a gap |
 | [seeds-27011307](seeds-27011307-a-move-hides-a-lost-preimage.md) | a move hides a preimage that an override has lost |
 | [seeds-27012016](seeds-27012016-a-restored-hub-loses-a-first-payments-funding.md) | a restored hub lost the funding of a first payment's channel |
+| [seeds-27020167](seeds-27020167-a-known-dust-forward-has-no-loss.md) | a dust forward that a stale state still has is not booked as a loss |
+| [seeds-27020255](seeds-27020255-a-relay-forgets-parts-that-moved-away.md) | an overridden relay forgets parts that were paid over a channel which has moved |
+| [seeds-32](seeds-32-a-refused-payment-raises-a-channels-price.md) | a payment that the payee refuses raises an unpaid channel's price |
+| [seeds-4](seeds-4-a-sealed-restore-changes-the-history-id.md) | a sealed restore changes the history id |
 | [seeds-459001634](seeds-459001634-a-half-copied-channel.md) | a leaderless shard raised an alarm for a channel that a move had half copied |
 | [seeds-75066916](seeds-75066916-the-outside-check-met-a-known-wait.md) | a survivor that was down for a second vouched for nobody |
 | [seeds-9100082](seeds-9100082-a-prepaid-claim-is-the-payers-price.md) | the simulator held a prepaid claim to the wrong node's estimate |
@@ -858,8 +862,11 @@ Some earlier bugs have some of those names too. Those that are open are in [the 
 | [servers-5](servers-5-a-metering-server-bans-the-phone.md) | a restore got a light phone banned by ElectrumX |
 | [servers-7](servers-7-what-a-server-cannot-give.md) | deposits vanished once a server refused an address's history |
 | [shards-2 to 9, roots-2, roots-5](shards-2-a-move-changes-facts.md) | a move or a wrong clock changed facts |
+| [sieve-1](sieve-1-a-container-confirms-a-wrong-clock.md) | a chain server in a container confirms its host's wrong clock |
 | [sieve-1](sieve-1-a-sound-link-is-shunned.md) | after a machine has frozen a few times, its sound links are shunned |
 | [sieve-2](sieve-2-a-drained-opener-keeps-a-phone-from-settling.md) | a phone with no coin cannot settle a held payment, though its hub is honest and connected |
+| [sieve-2](sieve-2-an-outvoted-clock-expires-invoices.md) | a machine that knows its clock to be outvoted expires invoices by it |
+| [sieve-3](sieve-3-a-fast-clock-after-a-power-cut.md) | one fast clock expires open invoices after a power cut |
 | [sieve-3](sieve-3-core-lightning-without-splices.md) | bridges-1 remains with a Core Lightning that does not splice |
 | [sieve-4](sieve-4-a-short-stall-is-missed.md) | pulses-3 remains for stalls of 1.1 s |
 | [sieve-5](sieve-5-no-settling-while-a-close-is-unmined.md) | a phone with a coin cannot settle a held payment while its force-close is unmined |
@@ -1086,6 +1093,6 @@ Some earlier bugs have some of those names too. Those that are open are in [the 
 | [witness-2](witness-2-a-second-copy-drops-relayed-letters.md) | an override that lost nothing dropped letters during a move |
 | [wrench-1](wrench-1-a-rolling-upgrade-waits-for-good.md) | a rolling upgrade waits for a move that nobody will make |
 | [wrench-2](wrench-2-invoices-use-up-the-ballast.md) | invoices use up the ballast's room |
-| [wrench-3](wrench-3-an-old-founder-cannot-join-on-an-empty-disk.md) | a founder that 0.6.0 made cannot join again on an empty disk |
+| [wrench-3](wrench-3-an-emptied-founder-miscounts.md) | a founder that 0.6.0 made cannot join on an empty disk once its list has grown |
 | [wrench-4](wrench-4-an-old-wallet-and-a-restored-tower.md) | a running wallet of 0.6.0 says `guarded` after its tower is restored |
 | [wright-1 to wright-4](wright-1-what-the-planner-still-gets-wrong.md) | what the planner of coins got wrong |
