@@ -43,9 +43,11 @@ func TestBtcdTower(t *testing.T) {
 	require.NoError(t, os.CopyFS(data, os.DirFS(backup)))
 	clitest.Start(b.hub)
 	b.connect(phone)
+	tower.Stop() // With a claim it would take the HTLC first, and there would be no second stage to punish.
 	phone.Text("invoice", "settle", preimage)
 	b.Until("the payment has left the commitments", func() bool { return phone.Channel(id).Htlcs == 0 })
 	phone.Kill()
+	tower.Start()
 	clitest.Start(phone) // A run is guarded only once the tower has answered, and so has the last secret.
 	b.Until("the tower has answered", guarded)
 	phone.Kill()
