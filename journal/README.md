@@ -23,4 +23,4 @@ The work between 0.5.0 (fe792340) and 08fd08e5 is one commit in this repository.
 | Layout | [One folder for each layer](layers.md), [splitting the switch](splitting-the-switch.md) |
 | Accounts and fees | [One ledger](ledger.md), [raising a fee](fee-bumps.md) |
 | Checks of the checks | [CI side by side](ci.md), [Can the tests fail?](breaking-it.md), [flaky tests](flaky-tests.md), [reviews of changed tests](test-changes.md), [the scripts of earlier bugs](bug-scripts.md), [amendments to those scripts](amendments), [scenes that the entries play](scenes), [the tests that changed after 0.6.0](test-changes-0.7.md) |
-| Patches that were tried and not kept | [a-third-clock](a-third-clock.patch), [admission-mean](admission-mean.patch), [bundles](bundles.patch), [combs-affine](combs-affine.patch), [encrypted-token](encrypted-token.patch), [funding-handles](funding-handles.patch), [handshakes-by-cpu](handshakes-by-cpu.patch), [htlc-signatures](htlc-signatures.patch), [keeping-a-place](keeping-a-place.patch), [later-eviction](later-eviction.patch), [limit-by-wait](limit-by-wait.patch), [loss-as-a-wait](loss-as-a-wait.patch), [payments-before-the-crowd](payments-before-the-crowd.patch), [planner-variants](planner-variants.patch), [poller-slack](poller-slack.patch), [regaining-room](regaining-room.patch), [retrying-at-learned-bounds](retrying-at-learned-bounds.patch), [shared-iterator](shared-iterator.patch), [sieve](sieve.patch), [spare-followers](spare-followers.patch), [wire-counts](wire-counts.patch), [wire-options](wire-options.patch), [wire-unnested](wire-unnested.patch), [writing-off-listed-dust](writing-off-listed-dust.patch) |
+| Patches that were tried and not kept | [a-third-clock](a-third-clock.patch), [admission-mean](admission-mean.patch), [bundles](bundles.patch), [combs-affine](combs-affine.patch), [encrypted-token](encrypted-token.patch), [free-riders](free-riders.patch), [funding-handles](funding-handles.patch), [handshakes-by-cpu](handshakes-by-cpu.patch), [htlc-signatures](htlc-signatures.patch), [keeping-a-place](keeping-a-place.patch), [later-eviction](later-eviction.patch), [limit-by-wait](limit-by-wait.patch), [loss-as-a-wait](loss-as-a-wait.patch), [payments-before-the-crowd](payments-before-the-crowd.patch), [planner-variants](planner-variants.patch), [poller-slack](poller-slack.patch), [regaining-room](regaining-room.patch), [retrying-at-learned-bounds](retrying-at-learned-bounds.patch), [shared-iterator](shared-iterator.patch), [sieve](sieve.patch), [spare-followers](spare-followers.patch), [wire-counts](wire-counts.patch), [wire-options](wire-options.patch), [wire-unnested](wire-unnested.patch), [writing-off-listed-dust](writing-off-listed-dust.patch) |

@@ -52,6 +52,18 @@ A settlement of one is 253 vB. With a least fee of 2,000 sat and no proportional
 
 A forward runs no new code. A hub keeps 16 coins, and each settlement ties one up for three blocks, so settlements of one would stop at about 32 an hour. Arrivals that wait for a coin therefore share the next one.
 
+## The fees of a burst
+
+Each payment that finds no room pays an opening fee, even if it joins another's splice and fits into the spare room that this brings ([arrival-3](bugs/arrival-3-a-purchase-behind-another-brings-no-room.md)).
+
+| Option | Twelve payments of 10,000 sat pay | Sixteen wait behind the wallet's own splice, and it force-closes |
+| --- | --- | --- |
+| **Each pays** (kept) | 12 fees | The hub opens 16 channels for 32,000 sat, and gains 27,513 |
+| One that joins a splice and fits pays nothing ([patch](free-riders.patch)) | 2 fees | The hub opens 16 channels for 2,000 sat, and loses 2,487 |
+
+We first chose the waiver, on the wrong guess that a push which joins a splice costs the hub nothing. But the fee is fixed when the payment is collected, and the splice may never come. Each debt then gets a channel of its own ([coda-4](bugs/coda-4-sixteen-channels-for-one-fee.md)).
+Another try must first pay all of a peer's debts by one channel, and count its cost toward the limit on the hub's losses. It must also show the wallet the waived price ([coda-5](bugs/coda-5-a-free-payment-is-refused-for-its-fee.md)). We have built neither.
+
 ## What testing found
 
 - A phone that sleeps through a splice's confirmations is woken by its next payment, while that splice is still open. It would have got a second channel. The payment now waits for the lock.

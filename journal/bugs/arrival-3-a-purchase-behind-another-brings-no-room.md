@@ -8,9 +8,8 @@ Found by the model that tested a wallet's life.
 
 **Fix.** `toAdd` counts what the queued pushes add to the hub's side. It is worked out again when the payment is collected, and the lesser is added.
 
-Each payment of a burst still paid its own fee, though three blocks later it would have been free. Now one pays nothing if it fits into the spare room that is on its way, and joins a splice that another has paid for (`liquidity/riding.go`).
-So twelve pay two fees, one for each splice. To waive the second fee too would let a payer make the hub splice at a loss. Small payments that come together wait up to 5 s for the first two to be collected, since an offer fixes its fee.
+**Test.** `TestAPurchaseBehindAnotherLeavesTheSpareRoom` and `TestPurchasesThatComeTogetherBringTheSpareRoomOnce`.
 
-**Test.** `TestAPurchaseBehindAnotherLeavesTheSpareRoom`, `TestPurchasesThatComeTogetherBringTheSpareRoomOnce` and `TestTheSmallPaymentsOfABurstShareTheRoomThatTheFirstHasBought`.
-
-**Cost.** The hub adds up to twice the spare room for those two fees. A phone of 0.6.0 gets a splice for each payment, and so pays for each. The policy must still allow the fee that is then waived.
+**Still open.** Each payment of a burst pays its own fee, though three blocks later it would have been free. Twelve payments of 10,000 sat pay 24,000.
+We built a waiver under which they paid two fees, and undid it, because it let wallets cost the hub money without bound ([coda-4](coda-4-sixteen-channels-for-one-fee.md)).
+[The design](../resize-on-arrival.md#the-fees-of-a-burst) says what another try needs. `TestOpenBugTheSmallPaymentsOfABurstShareNoRoom` shows the bug.

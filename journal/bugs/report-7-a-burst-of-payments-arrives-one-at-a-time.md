@@ -15,6 +15,7 @@ With riders there is still one request, which locks at most once, and no part of
 **Test.** `TestAllThePaymentsThatWaitArriveByTheNextSplice` and the others in its file, the simulator's corner `policies`, and [a script](scripts/report-7.py) on the real programs.
 
 **Cost.** A peer feature, and a field of format 10. A phone of 0.6.0 still gets a splice for each payment. Cancelling the splice cancels its riders too.
+Each rider pays its own opening fee, which is the open rest of [arrival-3](arrival-3-a-purchase-behind-another-brings-no-room.md).
 
 ## A splice that is too cheap to be mined
 
@@ -32,3 +33,5 @@ A push that still waits 30 blocks after the phone has come is handed over as a d
 **Tests.** `TestTheHubReplacesACheapSpliceThatHoldsUpPayments`, `TestASleepingPayeeIsWokenForThatReplacement` and `TestPaymentsGoRoundACheapSpliceThatCannotBeReplaced`.
 
 **Cost.** The hub pays for about 170 vB of a splice that is not its own, once a payment has bought room behind it. A push whose own settlement is signed cannot be moved, and depends on the hub's bumps.
+
+**Still open.** A hub with no balance in the channel makes no replacement ([coda-2](coda-2-a-hub-with-no-balance-replaces-no-splice.md)).

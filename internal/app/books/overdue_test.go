@@ -1,6 +1,7 @@
 package books_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -9,6 +10,7 @@ import (
 	"harborlane.example/spliced/internal/base/ln"
 	"harborlane.example/spliced/internal/bolt/lnwire"
 	"harborlane.example/spliced/internal/contract/op"
+	"harborlane.example/spliced/internal/lab/openbugs"
 	"harborlane.example/spliced/internal/lab/rig"
 )
 
@@ -16,15 +18,23 @@ import (
 func behindACheapSplice(t *testing.T) (a *arrival, pays []*op.Pay) {
 	a = newArrival(t, rig.Options{}, rig.Options{})
 	a.richPayer()
+	return a, a.queueBehindACheapSplice()
+}
+
+func (a *arrival) spliceOutCheaply() {
 	a.Chain.Hold(a.phone.View().Funding)
 	rig.Ask[op.Splice](a.phone.Node, &op.RequestSplice{Key: "out", Channel: a.phone.Alias, Amount: -20_000, Mode: op.SpliceNow, FeeRate: ln.MinFeeRate})
 	a.Run()
+}
+
+func (a *arrival) queueBehindACheapSplice() (pays []*op.Pay) {
+	a.spliceOutCheaply()
 	for range 2 {
 		pays = append(pays, a.payByPolicy(a.phone.Node, tooLarge))
 	}
 	a.pass(5)
-	require.Equal(t, op.InvoiceArriving, a.status())
-	return a, pays
+	require.Equal(a.T, op.InvoiceArriving, a.status())
+	return pays
 }
 
 // mineTheReplacement has the miners take the splice only once it has been replaced.
@@ -80,34 +90,100 @@ func TestAHubsCloseIsRefusedWhilePaymentsWaitToBeSplicedIn(t *testing.T) {
 	require.Equal(t, op.Unavailable, plain.Shard().Ask(&op.Close{Channel: plain.Alias}).(*op.Error).Code)
 }
 
-func TestTheSmallPaymentsOfABurstShareTheRoomThatTheFirstHasBought(t *testing.T) {
+// fillUp leaves the phone no room for a small payment.
+func (a *arrival) fillUp() {
+	a.richPayer()
+	a.payByPolicy(a.phone.Node, a.phone.View().Receivable-small/2)
+}
+
+func (a *arrival) payTogether(amount ln.Msat, count int) (pays []*op.Pay) {
+	for range count {
+		pays = append(pays, a.byPolicy(a.phone.Node, paysTheFee, 0, amount))
+	}
+	for _, pay := range pays {
+		a.payer.Call(pay)
+	}
+	return pays
+}
+
+// feesOfABurst counts the opening fees of payments that come together to a phone with no room.
+func feesOfABurst(t *testing.T, phone rig.Options, amount ln.Msat, count int) int {
+	a := newArrival(t, rig.Options{}, phone)
+	a.fillUp()
+	before := holds(a.phone.Node)
+	pays := a.payTogether(amount, count)
+	a.Advance(10 * time.Second)
+	a.pass(14)
+	a.requireAllPaid(pays)
+	paid := before + ln.Msat(count)*amount - holds(a.phone.Node)
+	require.Zero(t, paid%openingFee)
+	return int(paid / openingFee)
+}
+
+func TestEachPaymentOfABurstPaysItsFee(t *testing.T) {
 	for name, c := range map[string]struct {
-		phone       rig.Options
+		phone  rig.Options
+		amount ln.Msat
+		count  int
+	}{
+		"they fit":       {amount: small, count: 12},
+		"some do not":    {amount: 3 * small, count: 9},
+		"an older phone": {phone: onePushASplice, amount: small, count: 4},
+	} {
+		t.Run(name, func(t *testing.T) {
+			require.Equal(t, c.count, feesOfABurst(t, c.phone, c.amount, c.count))
+		})
+	}
+}
+
+func TestAForceCloseGetsABurstNoChannelThatIsNotPaidFor(t *testing.T) {
+	a := newArrival(t, rig.Options{}, rig.Options{})
+	a.fillUp()
+	a.spliceOutCheaply()
+	pays := a.payTogether(small, 12)
+	a.Advance(10 * time.Second)
+	rig.Ask[op.Channel](a.phone.Node, &op.Close{Channel: a.phone.Alias, Force: true})
+	a.Chain.Release(a.phone.View().Funding)
+	a.pass(45)
+	var fees ln.Msat
+	for _, pay := range pays {
+		invoice := rig.Ask[op.Invoice](a.phone.Node, &op.GetInvoice{Hash: pay.Hash})
+		require.Equal(t, op.InvoicePaid, invoice.Status)
+		fees += invoice.FeeKept
+	}
+	opened := slices.DeleteFunc(a.phone.Channels(), func(c op.Channel) bool { return c.Alias == a.phone.Alias })
+	require.NotEmpty(t, opened)
+	require.GreaterOrEqual(t, fees, ln.Msat(len(opened))*openingFee)
+}
+
+func TestOpenBugTheSmallPaymentsOfABurstShareNoRoom(t *testing.T) {
+	for name, c := range map[string]struct {
 		amount      ln.Msat
 		count, fees int
 	}{
-		"they fit":       {amount: small, count: 12, fees: 2},
-		"some do not":    {amount: 3 * small, count: 9, fees: 5},
-		"an older phone": {phone: onePushASplice, amount: small, count: 4, fees: 4},
+		"they fit":    {amount: small, count: 12, fees: 2},
+		"some do not": {amount: 3 * small, count: 9, fees: 5},
 	} {
 		t.Run(name, func(t *testing.T) {
-			a := newArrival(t, rig.Options{}, c.phone)
-			a.richPayer()
-			a.payByPolicy(a.phone.Node, a.phone.View().Receivable-small/2)
-			before := holds(a.phone.Node)
-			var pays []*op.Pay
-			for range c.count {
-				pays = append(pays, a.byPolicy(a.phone.Node, paysTheFee, 0, c.amount))
-			}
-			for _, pay := range pays {
-				a.payer.Call(pay)
-			}
-			a.Advance(10 * time.Second)
-			a.pass(14)
-			a.requireAllPaid(pays)
-			require.Equal(t, ln.Msat(c.fees)*openingFee, before+ln.Msat(c.count)*c.amount-holds(a.phone.Node))
+			fees := feesOfABurst(t, rig.Options{}, c.amount, c.count)
+			openbugs.ExpectOver(t, "arrival-3", fees, c.fees, c.count, "a payment that fits into the room that another has bought pays no fee")
 		})
 	}
+}
+
+func TestOpenBugAHubWithNoBalanceReplacesNoCheapSplice(t *testing.T) {
+	replaces := func(hubs ln.Msat) bool {
+		a := newArrival(t, rig.Options{}, rig.Options{})
+		a.richPayer()
+		opener := a.Node("opener", rig.Options{})
+		a.Fund([]*rig.Node{opener}, 1_500_000)
+		a.phone = a.Open(opener, 1_000_000, hubs, a.hub)[0]
+		a.queueBehindACheapSplice()
+		a.pass(2)
+		return len(a.phone.View().Candidates) == 2
+	}
+	require.True(t, replaces(50_000_000))
+	openbugs.Expect(t, "coda-2", replaces(0), "the hub replaces a cheap splice that holds up payments")
 }
 
 func TestANewUsersSpliceOutSaysWhatItWaitsForAndItsPhoneIsWoken(t *testing.T) {

@@ -37,8 +37,6 @@ type arrival struct {
 	collectBy time.Time
 	// kept is the most that the wallet has been asked to keep.
 	kept ln.Sat
-	// free says that the push is the whole payment.
-	free bool
 	// answer waits for the order's next review.
 	answer *lnwire.ArrivalAnswer
 }
@@ -145,15 +143,10 @@ func (s *Seller) offerOf(o *order, f *firstPayment) lnwire.ArrivalOffer {
 // prepareOffer asks the wallet first, so that we take no preimage for a payment that we could not deliver.
 func (s *Seller) prepareOffer(o *order, f *firstPayment, e *channel.Channel) {
 	a := &arrival{channel: e.Alias, offer: s.offerOf(o, f)}
-	s.offering = slices.DeleteFunc(s.offering, func(other *order) bool { return other.arrival == nil })
-	o.arrival, s.offering = a, append(s.offering, o)
+	o.arrival = a
 	m := &a.offer
 	m.Via = e.ID
-	a.free = s.ridesFree(o, f, e)
-	if a.free {
-		m.Push = f.amount.Sat()
-	}
-	m.Added = s.toAdd(e, f, m.Push)
+	m.Added = s.toAdd(e, f)
 	member := f.members()
 	for _, p := range o.Parts {
 		if member(&p) {
@@ -164,9 +157,9 @@ func (s *Seller) prepareOffer(o *order, f *firstPayment, e *channel.Channel) {
 }
 
 // toAdd is a payment's push, with the spare room that its channel would lack once the earlier pushes have locked.
-func (s *Seller) toAdd(e *channel.Channel, f *firstPayment, push ln.Sat) ln.Sat {
+func (s *Seller) toAdd(e *channel.Channel, f *firstPayment) ln.Sat {
 	capacity, room := e.Funding.Capacity+e.Splicer.Pushing(), e.SoonSpendable().Sat()+e.Splicer.ToppingUp()
-	return s.withinLargest(capacity+push+max(0, f.spare-room)) - capacity
+	return s.withinLargest(capacity+f.push()+max(0, f.spare-room)) - capacity
 }
 
 // checkFunds has the money kept only once the payee has accepted, since a payment that is refused costs a stranger nothing.
@@ -239,13 +232,11 @@ func (s *Seller) collect(o *order, f *firstPayment) {
 		s.htlcSwitch.Resolved(&p, htlc.Outcome{Preimage: a.answer.Preimage})
 	}
 	e := s.shard.Use(a.channel)
-	added := max(m.Push, min(m.Added, s.toAdd(e, f, m.Push))) // An offer that was made beside this one may have brought the spare room.
+	added := max(m.Push, min(m.Added, s.toAdd(e, f))) // An offer that was made beside this one may have brought the spare room.
 	feeLimit := max(op.DefaultChainFeeLimit(added), pushFeeFactor*f.openingFee.Sat())
 	e.Splicer.Push(lnwire.Push{Hash: m.Hash, Amount: m.Push}, added, feeLimit)
 	s.feed.Post(ledger.Owed(now, a.channel, m.Hash, m.Push.Msat()))
-	if kept := f.amount - m.Push.Msat(); kept != 0 {
-		s.feed.Post(ledger.FeeKept(now, a.channel, m.Hash, kept))
-	}
+	s.feed.Post(ledger.FeeKept(now, a.channel, m.Hash, f.amount-m.Push.Msat()))
 	s.sendResult(o.Peer, m.ArrivalID, true)
 }
 

@@ -165,8 +165,6 @@ func (s *Seller) pursue(o *order, asks *int) {
 		case unpaid.Opening.ZeroConf.Order == o.ID || s.vetted(o, f):
 			s.deliver(o, f, unpaid, s.resell(unpaid, o, fee))
 		}
-	case spliced != nil && s.awaitsRide(o, f, spliced):
-		o.hinder(now)
 	case spliced != nil:
 		s.pursueArrival(o, f, spliced)
 	case s.queueIsFull(o, f):

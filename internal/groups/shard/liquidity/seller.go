@@ -34,9 +34,7 @@ type Seller struct {
 	orders   orderBook
 	standing standingBook
 	// closed says that the node is about to stop.
-	closed bool
-	// offering has the orders that have an arrival, among some that no longer do.
-	offering  []*order
+	closed    bool
 	splitAsks map[paymentID]splitAsk
 }
 

@@ -41,22 +41,6 @@ func (r *request) joinPushes() {
 	}
 }
 
-// RidesFree reports whether a further push would cost us no splice, since it would join one that cannot begin yet, and no more
-// money than the peer has bought as spare room. The earlier pushes that would have fitted into that count against it.
-func (sp *Splicer) RidesFree(amount ln.Sat) bool {
-	spare, joins := sp.ToppingUp(), false
-	left := spare
-	for r := range sp.unfinished {
-		joins = joins || r.Push.Amount > 0 && r.Tries == 0 && r.queued() && (r != sp.Request || sp.cannotJoin() != "")
-		for _, push := range append(r.joined(), r.Push) {
-			if push.Amount <= spare {
-				left -= push.Amount
-			}
-		}
-	}
-	return joins && amount <= left && sp.host.Online() && sp.peerJoinsPushes() && format.Has(format.JoinedPushes)
-}
-
 // joined takes a nil request.
 func (r *request) joined() (pushes []lnwire.Push) {
 	if r == nil {
