@@ -23,11 +23,26 @@ The first version also made the alert for a blocked group wait until such a lead
 Two later runs, on a busy host, were worse: one had all its links after about 65 s, the other not by 75 s, and both made a tenth of their payments or fewer.
 `TestOpenBugACrowdIsInWithinAMinuteThoughItsSYNsTakeMostOfTheNetwork` plays that card on a crude model, in which the crowd never gets in. At full size on separate machines, the three zones no longer collapse.
 
-**The power cut at 65% is at the edge of its script.** On a busy host, with new peers, eb38bdd9 held twice, at 60 and 70 s. With brink-3's later changes it held once, at 65 s, and failed once, with 347 of 750 payments a second.
-A third run could not carry its load before the fault. The links came back no later, and the payments relapsed for longer. So few runs cannot say whether those changes are the cause.
-
 **Tests.** `TestAStallIsCongestionOnlyAfterALoss`, `TestABurstThatABusyLinkRepairsIsNoLoss`, `TestALossThatHasHealedExplainsASilenceOnlyInACrowd`, `TestTheUsualCallersOfALargeHubAreNotKeptOutOfAFullNetwork`, `TestAMachineIsNotSlowForTheQueueThatACrowdHasLeft`,
 `TestALeaderThatNobodyCanReplaceOutlastsItsPartnersStall`, `TestASilenceThatLossMayExplainEndsALeadOnlyLate`, `TestAMachineIsCongestedOnlyIfAllItsLinksLoseMuch`, `TestACrowdGetsInThroughANetworkThatItsCallsWouldKeepFull`,
 `TestAFullNetworkHasTheDoorIgnoreACrowdAndThenOpenAgain`, `TestPaymentsGiveWayToACrowdThatAFullNetworkKeepsOut` and `TestNobodyIsTakenForStrandedWhileTheNetworkIsFull`.
 
 **Cost.** Two system calls for each link between machines, ten times a second. A silent death amid loss is noticed 7 s later, and a leader with no majority and no possible successor holds calls for 11 s where it refused them after 1.
+
+## The power cut at 65%
+
+This scene is at the edge of its script. On a busy host eb38bdd9 held twice, at 60 and 70 s. With brink-3's later changes it held once, at 65 s, and failed once, with 347 of 750 payments a second.
+A third run could not carry its load before the fault.
+
+So it was played on a quiet host without IFMA, in three alternating rounds. Two scenes ran at once, on twelve cores each, and the host's cores waited 1 to 23 s in all during a run.
+The cards were 58 to 61% used before the fault. The script's last look is at 75 s.
+
+| Hub | Peers | It serves all its peers again after | Payments failed by 64 s after the fault |
+| --- | --- | --- | --- |
+| eb38bdd9 | eb38bdd9 | 65, 70 and 65 s | 21,626, 21,602 and 21,963 |
+| abb92b31 | abb92b31 | **Failed twice,** with 229 and 252 of 750 payments a second. Once 75 s | 21,869, 22,971 and 23,543 |
+| abb92b31 | eb38bdd9 | 65, 65 and 65 s | 22,424, 21,193 and 21,121 |
+| abb92b31, with admission told of no restart | abb92b31 | **Failed once,** with 391 of 750. Twice 70 s | 22,460, 24,269 and 25,037 |
+
+The links came back equally soon in all rows, and the payments later only with the new peers. So the cause is in the peers, and not in the hub's limit.
+Their one change to admission was a shorter backoff after a late answer, which puts more requests on a full card. It is undone, with its test. That it is the cause is an inference from these rows.

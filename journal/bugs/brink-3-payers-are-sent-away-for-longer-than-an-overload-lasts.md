@@ -32,7 +32,10 @@ A record of every attempt, and counts at the door, showed that the advice was no
 - **The limit began at 16, and the requests alone kept it there.** A [bucket that had filled unseen](limits-3-a-new-limit-admits-nobody.md) could keep it at nothing.
 
 For 30 s after its first takeover a machine now lets a long line in unpaced, unless its network is full. Payers ask meanwhile, and so ping less. For 30 s more, each is told to come back when its turn is due,
-and the limit is at least the requests of 80 ms. A payer backs off by how long the hub has been silent.
+and the limit is at least the requests of 80 ms.
+
+For a while a payer also backed off only by how long the hub had been silent. That is undone, since [a power cut on a full network](brink-1-redials-keep-a-hub-down.md#the-power-cut-at-65) took longer to clear.
+So one late answer still sends a payment away for long. The table below was measured before that was undone.
 
 These are the script's failed payments, of about 190,000. It allows a thousandth. The host had no IFMA, and played it twice at once, on twelve cores each. The changes were not measured one by one at this size.
 
@@ -41,12 +44,12 @@ These are the script's failed payments, of about 190,000. It allows a thousandth
 | eb38bdd9 | 12, 20, 318, 539, 875, 2,194 | 2 of 6 |
 | With [callers that keep their place](../keeping-a-place.patch), alternating with that | 0, 0, 0, 0, 1, 49 | 6 of 6 |
 | The same, in a second series | 1, 3, 5, 19, and 13,650 and 26,459 while the cores waited 58 s for their host | 4 of 6 |
-| **As it is,** alternating with that | 0, 0, 12, 17, and 185 and 369 while the cores waited 42 s | 4 of 6 |
+| Without that patch, alternating with that | 0, 0, 12, 17, and 185 and 369 while the cores waited 42 s | 4 of 6 |
 
 A caller gives up after 10 s in line, and then waits in the other machines' lines only to be sent back. That patch has it keep its place for 30 s, and the backlog cleared about 5 s sooner with it.
 But on a full network many connections are only half open. With it, brink-1's power cut failed in 3 runs of 3, so it is not in the product. It needs to know whether its first act was acknowledged.
 The rows with the patch also began the unpaced door at once, where it now waits 2 s for the network to show that it is full.
 
-**Tests.** `TestTheCrowdAfterARestartIsNotPaced`, `TestAfterARestartPaymentsAreAdmittedAmidRequestsAndTheOldestComeBackFirst` and `TestOneLateAnswerInALongOverloadSendsNoPaymentAwayForLong`.
+**Tests.** `TestTheCrowdAfterARestartIsNotPaced` and `TestAfterARestartPaymentsAreAdmittedAmidRequestsAndTheOldestComeBackFirst`.
 
 **Cost.** In the 30 s after a start, strangers' handshakes can take the whole processor too. A lone hub is as before.

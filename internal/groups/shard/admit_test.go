@@ -273,30 +273,6 @@ func TestAnOldPaymentIsNotSentAwayForLongerThanTheOverloadHasLasted(t *testing.T
 	h.Must(wait < 2*time.Second, "the advised wait", wait)
 }
 
-func TestOneLateAnswerInALongOverloadSendsNoPaymentAwayForLong(t *testing.T) {
-	h := newOverloadedHub(t)
-	preimage := ln.Preimage{1}
-	try := func(replies bool) time.Duration {
-		h.phone.Far.Out.Release()
-		rig.Replace(h.phone.Far.Out, func(m *lnwire.AdmissionReply) []lnwire.Message {
-			if !replies {
-				return nil
-			}
-			return []lnwire.Message{&lnwire.AdmissionReply{Request: m.Request, RetryAfterMs: 200}}
-		})
-		call := h.phone.Call(&op.Pay{Key: "k", Payee: h.hub.ID, Hash: preimage.Hash(), Amount: 1000, Keysend: &preimage, FinalDelta: 200})
-		h.Advance(time.Second)
-		return rig.Answer[op.Payment](h.World, call).Failure.RetryAfter
-	}
-	try(false)
-	for range 12 {
-		try(true)
-	}
-	rig.Equal(h.World, "the wait after a late answer", try(false), time.Second)
-	h.Advance(time.Second)
-	rig.Equal(h.World, "and after the next", try(false), 3*time.Second)
-}
-
 func TestAPayerThatIsSentAwayForLongHoldsOffItsNewPayments(t *testing.T) {
 	h := newOverloadedHub(t)
 	rig.Replace(h.phone.Far.Out, func(m *lnwire.AdmissionReply) []lnwire.Message {

@@ -50,13 +50,10 @@ func errOverloaded(retryAfter time.Duration) *op.Error {
 	return &op.Error{Code: op.Busy, Message: "the channel's peer is overloaded, and has asked for fewer payments", RetryAfter: retryAfter}
 }
 
-// errUnanswered is for a payment whose request has had no answer. It waits no longer than it has been tried in this overload.
-func (p *parked) errUnanswered(now time.Time) *op.Error {
-	wait := answerWithin
-	if o := p.remote.overload; o != nil {
-		wait = min(o.Unanswered(now, answerWithin), max(now.Sub(p.begun), answerWithin))
-	}
-	return errOverloaded(wait)
+// errUnanswered has a payment wait as long again as it has been tried in this overload, which is exponential backoff. A hub
+// that is too far behind to answer would otherwise get the most requests, and they would keep it there.
+func errUnanswered(age time.Duration) *op.Error {
+	return errOverloaded(min(max(age, answerWithin), longestBackoff))
 }
 
 // Bars implements htlcswitch.Channels.
@@ -95,9 +92,6 @@ func (s *asker) ask(e *entry, o htlc.Outgoing) *op.Error {
 func (s *asker) answered(from ln.NodeID, m *lnwire.AdmissionReply) {
 	r := s.peers[from]
 	if i := slices.IndexFunc(r.parked, func(p *parked) bool { return p.serial == m.Request }); i >= 0 {
-		if r.overload != nil {
-			r.overload.Answered()
-		}
 		s.answers = append(s.answers, answer{r.parked[i], min(time.Duration(m.RetryAfterMs)*time.Millisecond, longestBackoff)})
 	}
 }

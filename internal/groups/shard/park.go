@@ -273,7 +273,7 @@ func (s *parking) expireParked() {
 	for p := s.overdue(&s.probing); p != nil; p = s.overdue(&s.probing) {
 		switch {
 		case p.asking():
-			failure := p.errUnanswered(s.shared.Now)
+			failure := errUnanswered(s.shared.Now.Sub(p.begun))
 			s.htlcSwitch.Resolved(s.unpark(p), htlc.Outcome{Local: failure})
 		case !p.offer.WaitingSince.IsZero():
 			s.htlcSwitch.Resolved(s.unpark(p), htlc.Outcome{Local: op.Errorf(op.Busy, "the channel is full, and its peer does not answer")})

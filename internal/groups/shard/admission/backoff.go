@@ -17,8 +17,6 @@ type Backoff struct {
 	// told is when the hub said that it is overloaded, and asked the wait that set retryAt.
 	told  time.Time
 	asked time.Duration
-	// silent is when the first of the requests was made that have gone unanswered since the last answer, or zero.
-	silent time.Time
 }
 
 // NewBackoff is for a hub that has just said that it is overloaded.
@@ -27,18 +25,6 @@ func NewBackoff(now time.Time) *Backoff { return &Backoff{told: now} }
 // Begun returns when a payment of some age began to wait for this overload. An outage before that is no reason to wait longer.
 func (b *Backoff) Begun(now time.Time, age time.Duration) time.Time {
 	return now.Add(-min(age, now.Sub(b.told).Abs()))
-}
-
-// Answered notes any answer that has come in time.
-func (b *Backoff) Answered() { b.silent = time.Time{} }
-
-// Unanswered returns the wait after a request that had no answer within patience: as long as the hub has been silent, which is exponential
-// backoff. A hub that is too far behind to answer would otherwise get the most requests, and they would keep it there.
-func (b *Backoff) Unanswered(now time.Time, patience time.Duration) time.Duration {
-	if b.silent.IsZero() {
-		b.silent = now.Add(-patience)
-	}
-	return min(max(now.Sub(b.silent), patience), LongestRetry)
 }
 
 // Refused notes the refusal of a payment that was first tried at begun.
