@@ -13,9 +13,9 @@ A wallet with two channels can have room for a payment only in both together. A 
 The id already carried the amount as an exponent and a mantissa, whose top bit is always set. Clearing that bit marks the payment as one that may need parts, and its lowest bit makes a twin.
 Both hints lead to the same order, so the hub alone decides, as it does for any other invoice (`liquidity/inparts.go`):
 
-- A part that fits is passed on, if the channels together have room for the rest.
-- One that does not fit is refused, if the rest is at most 15/16 of their room. Halving is sure to end within that margin, and `receivable_in_parts_msat` leaves it out.
-- Otherwise the hub sells room. It also does for a payer that brings the same amount a third time, and so cannot split.
+- A payment goes in parts if the rest is at most 15/16 of the room of the five roomiest channels. Halving ends within that margin, and `receivable_in_parts_msat` leaves it out.
+- Then a part that fits is passed on, and one that does not is refused. The two had different bounds at first, and payments hung ([coda-1](bugs/coda-1-a-payment-for-five-channels-hangs.md), [coda-3](bugs/coda-3-parts-that-are-given-back-are-not-sent-again.md)).
+- Otherwise the hub sells room. It also does for a payer that brings the whole amount a third time, and so cannot split.
 
 It needs no peer feature, message or stored field. On the real programs, [400,000 sat into rooms of 288,000 and 189,000](bugs/scripts/arrival-2.py), with an amount in the invoice and without:
 

@@ -32,6 +32,8 @@ const (
 	CauseGone
 	// CauseRepeated comes only with IncorrectDetails, and says that the payee has been paid a keysend with the same ln.KeysendTag.
 	CauseRepeated
+	// CauseRecalled comes only with MPPTimeout, and asks for the part again, so that it joins those that wait to buy room.
+	CauseRecalled
 )
 
 // Failure is why a hop turned a payment down. Each Code carries only the fields that BOLT 4 gives it.

@@ -70,6 +70,10 @@ func (p *part) rejection() onion.Failure {
 
 func (*part) timeout() onion.Failure { return onion.Failure{Code: onion.MPPTimeout} }
 
+func (*part) recall() onion.Failure {
+	return onion.Failure{Code: onion.MPPTimeout, Cause: onion.CauseRecalled}
+}
+
 // set is the parts of one payment that have not been answered. They are all claimed or all given
 // back, in one record. A set that is complete belongs to an invoice that is held.
 type set struct {

@@ -89,7 +89,7 @@ func (reg *Registry) JudgePrice(from ln.NodeID, m *lnwire.PriceOffer) *lnwire.Pr
 	answer.Total = p.Total
 	// Parts that have come over a channel cannot join those that buy room. Their payer sends them again.
 	if ahead := reg.sets[m.Hash]; ahead != nil {
-		reg.giveBack(ahead, (*part).timeout)
+		reg.giveBack(ahead, (*part).recall)
 	}
 	return answer
 }

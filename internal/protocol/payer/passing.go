@@ -36,6 +36,12 @@ func (py *Payer) awaitOthers(p *payment, pt *part, s Setback) {
 	}
 }
 
+// isRecalled reports whether a payee has given a part back so that it may join the others, which wait at its hub to buy room.
+// A wait is not repeated, and the payee is believed only for as many parts as a payment can have.
+func (py *Payer) isRecalled(p *payment, pt *part, s Setback) bool {
+	return s.kind == route.Arrived && s.failure.Cause == onion.CauseRecalled && !py.hasWaited(pt) && p.has(open) && p.recalled < route.MaxParts
+}
+
 // passes reports whether a part's setback may be over in seconds. None does once a part has waited in vain.
 func (py *Payer) passes(p *payment, pt *part, s Setback) bool {
 	switch p.waited = p.waited || py.hasWaited(pt); {

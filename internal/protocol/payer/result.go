@@ -89,6 +89,10 @@ func (py *Payer) partFailed(p *payment, pt *part, o htlc.Outcome) {
 		py.refused(p, pt, o.Local)
 	default:
 		s := pt.Route.Explain(&p.To, pt.Secrets, o)
+		if py.isRecalled(p, pt, s) {
+			p.recalled++
+			return
+		}
 		// A pause, a sleeping peer or an overload says nothing of a channel's balance.
 		if s.kind == route.NoLiquidity && s.failure.Cause != 0 {
 			s.kind = route.ChannelDown

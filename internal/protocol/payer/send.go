@@ -37,6 +37,8 @@ type attempts struct {
 	// waited says that a part has failed after a wait.
 	waited   bool
 	backoffs int
+	// recalled counts the parts that the payee has given back to be sent again.
+	recalled int
 	// hintsTried counts those that a trampoline has been given in vain.
 	hintsTried int
 	// declined has the last price that each trampoline has found too low.

@@ -121,6 +121,7 @@ func (s *Seller) pursue(o *order, asks *int) {
 	if o.unpriced() {
 		return
 	}
+	s.awaitResent(o)
 	s.topUp(o)
 	f = o.complete()
 	if f == nil || s.chain.ChainUnsynced() != "" {

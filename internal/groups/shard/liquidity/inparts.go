@@ -1,6 +1,8 @@
 package liquidity
 
 import (
+	"slices"
+
 	"harborlane.example/spliced/internal/base/ln"
 	"harborlane.example/spliced/internal/contract/htlc"
 	"harborlane.example/spliced/internal/contract/op"
@@ -21,34 +23,46 @@ type splitAsk struct {
 
 var errSplit = op.Errorf(op.InsufficientFunds, "the payee's channels have room for this payment only in smaller parts")
 
-// due is what must still reach a standing order's wallet, and whether that may go over several channels.
+// due is what must still reach a standing order's wallet, and whether that is to go over several channels. One answer serves the
+// parts that fit and those that do not, or some would go ahead of others that buy room.
 func (s *Seller) due(peer ln.NodeID, offer *htlc.Outgoing) (amount ln.Msat, inParts bool) {
 	total, inParts := amountIn(offer.Channel), isForParts(offer.Channel)
 	if o := s.orders.orderOf(offer); o != nil && o.Amount != 0 { // The wallet has agreed to buy.
 		total, inParts = o.Amount, false
 	}
-	return max(total-s.heldBy(peer, offer.Hash), offer.Amount), inParts
+	amount = max(total-s.heldBy(peer, offer.Hash), offer.Amount)
+	return amount, inParts && amount <= op.ReachableInParts(s.roomOf(peer))
 }
 
-// roomOf adds up what a peer's channels can be sent.
+// maxFilled is how many channels a payer can be counted on to fill. Halving for more can use up its parts, and it would then hang.
+const maxFilled = 5
+
+// roomOf adds up what a peer's roomiest channels can be sent.
 func (s *Seller) roomOf(peer ln.NodeID) (sum ln.Msat) {
+	var rooms []ln.Msat
 	for _, e := range s.shard.ChannelsOf(peer) {
-		sum += e.SoonSpendable()
+		rooms = append(rooms, e.SoonSpendable())
+	}
+	slices.Sort(rooms)
+	for _, room := range rooms[max(0, len(rooms)-maxFilled):] {
+		sum += room
 	}
 	return sum
 }
 
-// asksToSplit takes an offer that no channel has room for. A payer that comes back with the same amount after both hints cannot split.
+// asksToSplit takes an offer that no channel has room for. A payer that comes back with the whole amount after both hints cannot split.
 func (s *Seller) asksToSplit(offer *htlc.Outgoing) bool {
 	standing := s.standingOrder(offer.Channel)
 	if standing == nil || offer.Doubtful || s.orders.orderOf(offer) != nil {
 		return false
 	}
-	due, inParts := s.due(standing.Peer, offer)
-	if !inParts || due > op.ReachableInParts(s.roomOf(standing.Peer)) {
+	if _, inParts := s.due(standing.Peer, offer); !inParts {
 		return false
 	}
 	if !htlc.IsPlainForward(offer.Origin) { // Our own payer splits.
+		return true
+	}
+	if offer.Amount < amountIn(offer.Channel) || s.heldBy(standing.Peer, offer.Hash) > 0 { // It has split already, often into equal parts.
 		return true
 	}
 	id := paymentID{standing.ID, offer.Hash}

@@ -56,6 +56,9 @@ type order struct {
 	// hindered is since when its payment has waited for another order's.
 	hindered        time.Time
 	woken, isActive bool
+	// overtaken says that parts went ahead over a channel while it was unpriced. Once they are given back, they are due by resendBy.
+	overtaken bool
+	resendBy  time.Time
 	// withheld is why the control group would open no channel at the last try, if a bound was the reason.
 	withheld string
 	pricing  *pricing
@@ -246,7 +249,7 @@ func (s *Seller) takeParts(o *order, match func(*orderPart) bool) (taken []htlc.
 		s.orders.parts -= len(taken)
 		s.voidOffer(o)
 		o.freeRoom()
-		o.hindered, o.vetting, o.pricing = time.Time{}, nil, nil
+		o.hindered, o.resendBy, o.vetting, o.pricing = time.Time{}, time.Time{}, nil, nil
 		s.saveOrder(o)
 	}
 	return taken

@@ -19,6 +19,9 @@ import (
 // pricedFor is how long such an order waits for its payer's next try.
 const pricedFor = 10 * time.Minute
 
+// resendWithin is how long an order waits for the parts that its payee has given back. Some payers never send them again.
+const resendWithin = 10 * time.Second
+
 // paymentID names a payment to a standing order.
 type paymentID struct {
 	standing ln.ShortID
@@ -62,7 +65,7 @@ func (s *Seller) RoomFor(offer *htlc.Outgoing) ln.ShortID {
 		return 0
 	}
 	needed, inParts := s.due(standing.Peer, offer)
-	if inParts && needed <= s.roomOf(standing.Peer) {
+	if inParts {
 		needed = offer.Amount
 	}
 	if e := s.withRoom(standing.Peer, needed); e != nil {
@@ -70,9 +73,17 @@ func (s *Seller) RoomFor(offer *htlc.Outgoing) ln.ShortID {
 		return e.Alias
 	}
 	if s.quoteFor(standing) == nil { // The channel gives the refusal.
-		return s.FallbackFor(offer.Channel)
+		return s.channelOr(s.FallbackFor(offer.Channel), standing.Peer, offer.Amount)
 	}
 	return 0
+}
+
+// channelOr returns a channel that can carry a part of a payment that buys nothing, or else the fallback.
+func (s *Seller) channelOr(fallback ln.ShortID, peer ln.NodeID, amount ln.Msat) ln.ShortID {
+	if e := s.withRoom(peer, amount); e != nil {
+		return e.Alias
+	}
+	return fallback
 }
 
 // withRoom returns a channel that has been paid for and can carry an amount, or nil.
@@ -178,6 +189,7 @@ func (s *Seller) pursuePrice(o *order) {
 	if !s.rouse(o, &firstPayment{hash: o.Hash, amount: first.Amount, until: first.Until}) {
 		return
 	}
+	o.overtaken = o.overtaken || s.heldBy(o.Peer, o.Hash) > 0
 	if o.pricing == nil {
 		o.pricing = &pricing{offer: lnwire.PriceOffer{
 			ArrivalID: lnwire.ArrivalID{Order: o.ID, Number: s.env.Rand().Uint64(), Hash: o.Hash},
@@ -196,7 +208,24 @@ func (s *Seller) pursuePrice(o *order) {
 		s.repeatOffer(o.Peer, &p.offer, &p.reaskAt)
 	default:
 		o.Amount, o.pricing = p.answer.Total, nil
+		if o.overtaken {
+			o.overtaken, o.resendBy = false, s.shared.Now.Add(resendWithin)
+		}
 		s.saveOrder(o)
+	}
+}
+
+var errNotResent = op.Errorf(op.Unavailable, "the parts that the payee gave back, to buy room, were not sent again")
+
+// awaitResent fails what is left of a payment whose payer has given up. Its retry finds the order, so no part goes ahead again.
+func (s *Seller) awaitResent(o *order) {
+	if o.resendBy.IsZero() {
+		return
+	}
+	if o.held() >= o.Amount {
+		o.resendBy = time.Time{}
+	} else if !s.shared.Now.Before(o.resendBy) {
+		s.refuseParts(o, errNotResent, everyPart)
 	}
 }
 
@@ -215,7 +244,7 @@ func (s *Seller) forwardParts(o *order) {
 		return
 	}
 	for _, p := range s.takeParts(o, everyPart) {
-		p.Channel = alias
+		p.Channel = s.channelOr(alias, o.Peer, p.Amount)
 		s.htlcSwitch.AddHTLC(&p)
 	}
 }
