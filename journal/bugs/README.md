@@ -14,7 +14,7 @@ This table has the last of those finds. [Their leads](leads-0.7.md) have a file 
 | State | Bugs |
 | --- | --- |
 | Fixed | prism-1 to prism-4, prism-6, quarry-1 to quarry-4, relic-2 to relic-5, scroll-1 to scroll-7, seeds-32, seeds-27011307, sieve-1 to sieve-3, wrench-1, wrench-2 |
-| Fixed, but for a small rest | prism-5, relic-1, seeds-4 |
+| Fixed, but for a small rest | coda-1, coda-3, prism-5, relic-1, seeds-4 |
 | Ended by undoing the fix that caused them, which opens a rest of arrival-3 again | coda-4, coda-5 |
 | Open | coda-2, reader-1, seeds-27012016, seeds-27020167, seeds-27020255, wrench-3, wrench-4 |
 
@@ -197,7 +197,9 @@ Some earlier bugs have some of those names too. Those that are open are in [the 
 | [cluster-1](cluster-1-a-phone-never-tells-of-a-rise.md) | after a rise in fees, a phone refuses payments until it reconnects |
 | [cluster-2](cluster-2-a-move-is-reported-done-too-soon.md) | a move is reported done before any other member knows |
 | [cluster-3](cluster-3-restored-founders-overrule-added-machines.md) | founders that are restored from backups overrule the machines added since |
+| [coda-1](coda-1-a-payment-for-five-channels-hangs.md) | a payment that four or five channels had room for hung |
 | [coda-2](coda-2-a-hub-with-no-balance-replaces-no-splice.md) | a hub with no balance in the channel does not replace a slow splice |
+| [coda-3](coda-3-parts-that-are-given-back-are-not-sent-again.md) | parts that a wallet gave back were not sent again |
 | [coda-4](coda-4-sixteen-channels-for-one-fee.md) | a wallet got sixteen channels for one fee |
 | [coda-5](coda-5-a-free-payment-is-refused-for-its-fee.md) | a payment that would pay no fee was refused for its fee |
 | [connectors-1](connectors-1-core-lightning-never-closes.md) | a restored hub never gets Core Lightning to close |

@@ -10,4 +10,4 @@ Found by the model that tested this round's last changes, on the real programs. 
 
 **Test.** `TestAPayerWithTwoChannelsBuysRoomAtOnce`, `TestAPayerSendsAgainThePartThatWentAhead` and `TestAPaymentFailsSoonIfThePartThatWentAheadIsNotSentAgain`.
 
-**Cost.** If the first part goes ahead to an invoice with no amount, and the payer or the wallet runs 0.6.0 or the part has waited over 4 s, the payment fails once, 10 s later. With several channels at the payee, a hub of 0.6.0 paid some of those at once. A hub that restarts in those 10 s holds the rest for 90 s.
+**Still open, and the cost.** If the first part goes ahead to an invoice with no amount, and the payer or the wallet runs 0.6.0 or the part has waited over 4 s, the payment fails once, 10 s later (`TestOpenBugAPaymentWhosePartIsGivenBackLateFailsOnce`). With several channels at the payee, a hub of 0.6.0 paid some of those at once. A hub that restarts in those 10 s holds the rest for 90 s.

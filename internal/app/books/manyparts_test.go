@@ -83,7 +83,8 @@ func TestAPayerSendsAgainThePartThatWentAhead(t *testing.T) {
 	require.Equal(t, openingFee, a.feeFor(a.byPolicy(a.phone.Node, paysTheFee, 0, room*3/2)))
 }
 
-func TestAPaymentFailsSoonIfThePartThatWentAheadIsNotSentAgain(t *testing.T) {
+// givenBackLate makes a payment whose first part goes ahead, and waits 20 s.
+func givenBackLate(t *testing.T) *arrival {
 	a := newArrival(t, rig.Options{}, rig.Options{})
 	room := a.phone.View().Receivable / 2000 * 2000
 	a.splitPayer(room*3/2, room*3/4)
@@ -94,6 +95,15 @@ func TestAPaymentFailsSoonIfThePartThatWentAheadIsNotSentAgain(t *testing.T) {
 	a.Advance(5 * time.Second)
 	a.Heal()
 	a.Advance(15 * time.Second)
+	return a
+}
+
+func TestOpenBugAPaymentWhosePartIsGivenBackLateFailsOnce(t *testing.T) {
+	openbugs.Expect(t, "coda-3", givenBackLate(t).payment().Status == op.PaymentSucceeded, "the first try buys room")
+}
+
+func TestAPaymentFailsSoonIfThePartThatWentAheadIsNotSentAgain(t *testing.T) {
+	a := givenBackLate(t)
 	require.Equal(t, op.PaymentFailed, a.payment().Status)
 	require.True(t, a.payment().Failure.Code.Retryable())
 	a.pay.Key = a.Key()
