@@ -224,3 +224,13 @@ One could. `TestAMachineWhoseMarksAreDamagedCopiesAllIfTheOthersCanGiveIt` has a
 
 An honest run should break none of the new rules of `check`, with two exceptions that `TestSmallRun` is unlikely to meet. An admin token that passes its rate is told `busy` even for the repeat of a success, but that takes 10,000 calls a second. And a hub that repeats a call by itself after a failover could show `failed` to a reader in between, which would be a true breach.
 One real run on a crowded host held every promise, and had 178 failed payments and 59 locked splices for the forgeries to use. The two forgeries that pick one call were rejected at each of 150 calls.
+
+### After that reading
+
+Running all the tests showed three that later fixes had outdated. These changes have had no second reader.
+
+| Test | Change |
+| --- | --- |
+| `TestBtcdTower` | Its tower is down while the payment settles, as in `holdStake`. A phone now gives its tower a claim on every receipt, so the scene had no second stage. The assertions stay |
+| `TestWhatIsKeptForAPeerIsBounded` | The newest backup is returned from memory, so the test restarts the hub before it requires that only 256 KiB were stored. Its limit for an unfunded channel had been broken by the fix of relic-5, and the node was mended |
+| `TestAShardThatAnUndecodableRowHasStoppedPunishesACheat` | Such a row is now contained as a panic, so the test waits for that line. A machine may log a panic only if the test has spoiled a row of it, and the panic is about an unreadable record |

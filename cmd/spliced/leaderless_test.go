@@ -78,7 +78,7 @@ func TestAShardThatAnUndecodableRowHasStoppedPunishesACheat(t *testing.T) {
 	}
 	w.MinePenalty(balance)
 	w.Until("a leader has met the row", func() bool { // The penalty waits for no election.
-		return strings.Contains(hub[0].Logged()+hub[1].Logged()+hub[2].Logged(), "cannot decode")
+		return strings.Contains(hub[0].Logged()+hub[1].Logged()+hub[2].Logged(), "record is unreadable")
 	})
 }
 

@@ -6,7 +6,7 @@
 
 **Cause.** [Each withdrawal sends the whole backup](roll-17-a-withdrawn-offer-comes-back.md). Past its quota the hub puts a backup by until the next block, and meanwhile returned the stored one.
 
-**Fix.** It returns the one that it has put by, which also serves a new channel's backup.
+**Fix.** It returns the one that it has put by, unless that is over the limit for a peer with no funded channel.
 
 **Test.** `TestWithdrawalsPastTheHubsQuotaOutlastARestoreInTheSameBlock`.
 

@@ -365,7 +365,10 @@ func TestWhatIsKeptForAPeerIsBounded(t *testing.T) {
 	}
 	w.Run()
 	w.payee.Out.Hold()
-	require.Equal(t, slices.Repeat([]byte{3}, 60_000), returned(w.payee.Wire), "256 KiB a block")
+	require.Equal(t, slices.Repeat([]byte{9}, 60_000), returned(w.payee.Wire), "the newest waits in memory")
+	w.payee.Out.Hold()
+	w.hub.Crash()
+	require.Equal(t, slices.Repeat([]byte{3}, 60_000), returned(w.payee.Wire), "256 KiB a block are stored")
 
 	stranger := w.Node("stranger", rig.Options{})
 	w.Fund([]*rig.Node{stranger}, rig.Coin)

@@ -60,6 +60,8 @@ type Machine struct {
 	// Output, if set, takes all that its processes print.
 	Output  *os.File
 	process *exec.Cmd
+	// spoilt says that the test has made one of its rows unreadable.
+	spoilt bool
 }
 
 func (m *Machine) command(args ...string) *exec.Cmd {
@@ -103,6 +105,8 @@ func (m *Machine) Logged() string {
 	return string(log)
 }
 
+var panics = regexp.MustCompile("a step has panicked.*|has caused a panic.*")
+
 // Launch runs the machine without waiting for it.
 func (m *Machine) Launch() {
 	log, err := os.OpenFile(m.logPath(), os.O_CREATE|os.O_WRONLY|os.O_APPEND, 0o600)
@@ -118,7 +122,11 @@ func (m *Machine) Launch() {
 	}
 	m.process.Stderr = cmp.Or(m.Output, log)
 	// A machine survives a panic, so nothing else would show one.
-	m.Cleanup(func() { assert.NotRegexp(m, "a step has panicked.*|has caused a panic.*", m.Logged()) })
+	m.Cleanup(func() {
+		for _, line := range panics.FindAllString(m.Logged(), -1) {
+			assert.True(m, m.spoilt && strings.Contains(line, "record is unreadable"), line)
+		}
+	})
 	require.NoError(m, errors.Join(m.process.Start(), log.Close()))
 }
 

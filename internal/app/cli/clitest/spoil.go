@@ -15,6 +15,7 @@ func SpoilRow(key string, hub ...*Machine) {
 	shard := replica.GroupID{Index: group.Shard(0)}
 	var hosts []*replica.Host
 	for _, m := range hub {
+		m.spoilt = true
 		host, err := replica.Open(*m.replicaConfig())
 		require.NoError(m, err)
 		defer func() { require.NoError(m, host.Close()) }()

@@ -115,7 +115,7 @@ func (s *peerStorage) returnBlob(r *Peer) {
 		e.isBackedUp = false
 	}
 	if kept := s.keptBlob(r); kept != nil {
-		if r.deferredBlob != nil { // It is the newer.
+		if r.deferredBlob != nil && (kept.Funded || len(r.deferredBlob) <= maxUnfundedBlob) { // It is the newer.
 			kept.Blob = r.deferredBlob
 		}
 		r.Conn().Out = append(r.Conn().Out, &lnwire.PeerStorageRetrieval{Blob: kept.Blob})
