@@ -71,3 +71,16 @@ At 1.95 a payment of the rush costs 352 us, which is 2.3 times the floor of 150,
 - **The shard, the channel and saving** take about 100, [none of it in one place](the-payment-path.md#what-stands-in-the-way). A flat path for plain forwards might halve that, with a second copy of the rules that guard money.
 - **Replication** takes about 50, and [follows the keys that a payment writes](recycled-records.md#what-stands-in-the-way).
 - **The lab's peers** take 1,010 us, and the whole host already uses 21 to 25 of its 32 cores. On slower hosts they were the bottleneck from 1.7 on.
+
+## What the later fixes cost
+
+These are two series of `rush.toml --hub-cores 6` on the AVX2 curve, each of three alternating pairs against eb38bdd9, with the newer lab and peers on both sides. The fixes show no cost in CPU or memory.
+
+| Load | Hub | Verdicts | CPU for a payment | Clear p99 | Withheld by the host |
+| --- | --- | --- | --- | --- | --- |
+| 1.8 | eb38bdd9 | All three fail | 354 and 369 us, one not recorded | 19,381, 2,362 and 1,060 ms | 387, 244 and 36 s |
+| 1.8 | f52d170a | All three fail | 359 and 352 us, one not recorded | 1,011, 7,928 and 9,907 ms | 154, 214 and 366 s |
+| 1.75 | eb38bdd9 | The first fails | 393, 387 and 385 us | 1,907, 935 and 956 ms | 56, 8 and 30 s |
+| 1.75 | 6a24f0fe | The first fails | 391, 387 and 373 us | 1,160, 915 and 760 ms | 31, 27 and 2 s |
+
+The first series could not tell a worse tail from the host's noise, so we ran the second, at a lower load. There no payment failed, every audit was exact, and the peak memory was 6.8 to 7.3 GB against 6.9 to 7.4. `harbor.toml` was not run again.

@@ -46,3 +46,5 @@ The cards were 58 to 61% used before the fault. The script's last look is at 75 
 
 The links came back equally soon in all rows, and the payments later only with the new peers. So the cause is in the peers, and not in the hub's limit.
 Their one change to admission was a shorter backoff after a late answer, which puts more requests on a full card. It is undone, with its test. That it is the cause is an inference from these rows.
+
+With it undone, at f52d170a, the scene passed three times, after 75, 65 and 60 s. No earlier build ran beside those, and the scene is still at its edge.
