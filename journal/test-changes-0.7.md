@@ -227,10 +227,16 @@ One real run on a crowded host held every promise, and had 178 failed payments a
 
 ### After that reading
 
-Running all the tests showed three that later fixes had outdated. These changes have had no second reader.
+Running all the tests showed three that later fixes had outdated. A model that wrote none of them has since read these, and finds each as strict, but for the first point below.
 
 | Test | Change |
 | --- | --- |
 | `TestBtcdTower` | Its tower is down while the payment settles, as in `holdStake`. A phone now gives its tower a claim on every receipt, so the scene had no second stage. The assertions stay |
 | `TestWhatIsKeptForAPeerIsBounded` | The newest backup is returned from memory, so the test restarts the hub before it requires that only 256 KiB were stored. Its limit for an unfunded channel had been broken by the fix of relic-5, and the node was mended |
 | `TestAShardThatAnUndecodableRowHasStoppedPunishesACheat` | Such a row is now contained as a panic, so the test waits for that line. A machine may log a panic only if the test has spoiled a row of it, and the panic is about an unreadable record |
+
+It also read the last reader's own edits, which are stricter, and the waived fee's test, which is now arrival-3's expected failure with the same targets. No change hides a bug. Three things are left to tighten:
+
+- `clitest` excuses a spoilt machine's panic about any unreadable record. It should require the spoilt row's type.
+- `TestOneLateAnswerInALongOverloadSendsNoPaymentAwayForLong` went with the shorter backoff, though it was not wrong. Its scene should come back as brink-3's expected failure.
+- The pattern of `clitest` has always missed "an onion message caused a panic".
